@@ -37,6 +37,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [No signature on a channel's first message](first-message-signature.md)
 - [Forward-secure generators](forward-secure-generators.md)
 - [The tail of the latency on real processes](latency-tail.md)
+- [One account per channel, and the tree that pays for it](channel-account.md)
 - [The leak budget and the channel limit](leak-budget.md)
 - [Which single tips need a window, and who gets the next tree](linkable-tips.md)
 - [Merging, delaying, or both](merging-or-delaying.md)

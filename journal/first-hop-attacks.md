@@ -1,5 +1,9 @@
 # First hops that spare suspects, and adapt
 
+**The gain of adapting in the tables below was an error of the model.** It drew an attempt's outcome and its linked merge independently, so the posterior no longer summed to 1, and
+a clamp at 0 turned that drift into a named share. With the correction, the best of eight adaptive policies permits 16.6 and 50.6 broadcasts among 1,000 and 50,000 members, against 16.4 and 50.4 for sparing alone.
+[The channels' account](channel-account.md) has the present limits.
+
 ## The problem
 
 The leak budget assumed that colluding first hops drop every cell. They learn more if failures are rarer, so they can spare the suspects that will

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/lab/model"
 )
@@ -29,15 +30,16 @@ type planCommand struct {
 	Gossip      float64 `group:"Conditions" default:"1.3" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
 	Uplink      float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
 
-	CellMbps      float64 `group:"Limits" default:"0.85" help:"Cell traffic each way at the full pace, in Mbit/s."`
-	QuietMbps     float64 `group:"Limits" default:"0.3" help:"All traffic of a quiet network each way, in Mbit/s."`
-	Ingress       float64 `group:"Limits" default:"1.25" help:"Ingress per payload byte at --rate."`
-	ChannelP90    float64 `group:"Limits" default:"12" name:"channel-p90-s" help:"p90 of seconds from submit to 99% of peers, for a channel's broadcasts."`
-	ChannelLength int     `group:"Limits" default:"32" help:"Length of the channel whose exposure is minimized."`
-	P99           float64 `group:"Limits" default:"5" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
-	UnfilteredP99 float64 `group:"Limits" default:"0" name:"p99-unfiltered-s" help:"The same without a directory, or 0 for no limit."`
-	Named         float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
-	LinkedNamed   float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`
+	CellMbps        float64 `group:"Limits" default:"0.85" help:"Cell traffic each way at the full pace, in Mbit/s."`
+	QuietMbps       float64 `group:"Limits" default:"0.3" help:"All traffic of a quiet network each way, in Mbit/s."`
+	Ingress         float64 `group:"Limits" default:"1.3" help:"Ingress per payload byte at --rate."`
+	ChannelP90      float64 `group:"Limits" default:"12" name:"channel-p90-s" help:"p90 of seconds from submit to 99% of peers, for a channel's broadcasts."`
+	ConversationP99 float64 `group:"Limits" default:"30" name:"conversation-p99-s" help:"Their p99 against colluders that drop what the monitor cannot see, or 0 for no limit."`
+	ChannelLength   int     `group:"Limits" default:"45" help:"Length of the one-hour conversation whose exposure is minimized."`
+	P99             float64 `group:"Limits" default:"5" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
+	UnfilteredP99   float64 `group:"Limits" default:"0" name:"p99-unfiltered-s" help:"The same without a directory, or 0 for no limit."`
+	Named           float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
+	LinkedNamed     float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`
 
 	Fanout     []string `group:"Search" sep:"none" placeholder:"LIST" help:"Search only this shape, such as 2,1,1,2. Repeatable."`
 	BatchSizes []int    `group:"Search" default:"16,20,24,32,48" help:"Batch sizes to search."`
@@ -68,21 +70,22 @@ func (command *planCommand) writeReport(output io.Writer) error {
 			ZipfExponent:   command.Zipf,
 			GossipSeconds:  command.Gossip,
 		},
-		MaxCellMbps:             command.CellMbps,
-		MaxQuietMbps:            command.QuietMbps,
-		MaxIngressRatio:         command.Ingress,
-		MaxChannelP90Seconds:    command.ChannelP90,
-		ChannelLength:           command.ChannelLength,
-		PayloadSize:             command.PayloadSize,
-		UplinkMbps:              command.Uplink,
-		MaxP99Seconds:           command.P99,
-		MaxUnfilteredP99Seconds: command.UnfilteredP99,
-		MaxNamedShare:           command.Named,
-		MaxLinkedNamedShare:     command.LinkedNamed,
-		BatchSizes:              command.BatchSizes,
-		BurstSizes:              command.BurstSizes,
-		TrialCount:              command.Trials,
-		Seed:                    command.Seed,
+		MaxCellMbps:               command.CellMbps,
+		MaxQuietMbps:              command.QuietMbps,
+		MaxIngressRatio:           command.Ingress,
+		MaxChannelP90Seconds:      command.ChannelP90,
+		MaxConversationP99Seconds: command.ConversationP99,
+		ChannelLength:             command.ChannelLength,
+		PayloadSize:               command.PayloadSize,
+		UplinkMbps:                command.Uplink,
+		MaxP99Seconds:             command.P99,
+		MaxUnfilteredP99Seconds:   command.UnfilteredP99,
+		MaxNamedShare:             command.Named,
+		MaxLinkedNamedShare:       command.LinkedNamed,
+		BatchSizes:                command.BatchSizes,
+		BurstSizes:                command.BurstSizes,
+		TrialCount:                command.Trials,
+		Seed:                      command.Seed,
 	}
 	for _, text := range command.Fanout {
 		fanout, err := shape.ParseFanout(text)
@@ -121,7 +124,7 @@ func (report planReport) String() string {
 func (report planReport) writeRanking(text *strings.Builder) {
 	text.WriteString("Model figures for the best shapes of each family within the limits on traffic and latency.\n" +
 		"\"merge\" is layer/window/least copies. \"one-shot\" and \"retried\" (three bursts forced to fail) are for the\n" +
-		"selective adversary and no monitor. Channels are slow ones on a timer, under the best dropping policy.\n\n")
+		"selective adversary and no monitor. Channels last an hour and are on a timer, under the best dropping policy.\n\n")
 	fmt.Fprintf(text, "%-25s %-8s %7s %8s %5s %5s %6s %5s %13s %13s %13s %7s\n", "fan-out", "family", "merge",
 		"thinning", "batch", "round", "Mbit/s", "p99 s", "one-shot", "retried", "channel of 32", "longest")
 	for _, candidate := range report.Candidates {
@@ -156,9 +159,9 @@ func writeRecommendation(text *strings.Builder, candidate *model.Candidate) {
 	fmt.Fprintf(text, "  Traffic: ingress %.3f per payload byte; %.2f Mbit/s when quiet\n",
 		candidate.IngressRatio, candidate.QuietMbps)
 	leak := candidate.Leak
-	fmt.Fprintf(text, "  Bits per broadcast: drops %.3f, chains %.3f, uptime %.3f, a corrupt directory %.3f more; "+
+	fmt.Fprintf(text, "  Bits per broadcast: drops %.3f, chains %.3f, uptime up to %.3f, a corrupt directory %.3f more; "+
 		"traces name %.3f%%\n",
-		leak.DropBits, leak.ThinningBits, leak.UptimeBits, candidate.DirectoryBits, 100*leak.TraceShare)
+		leak.DropBits, leak.ThinningBits, roster.SlowUptimeBits, candidate.DirectoryBits, 100*leak.TraceShare)
 	text.WriteString("  Named, by behavior:")
 	for _, behavior := range model.ListBehaviors() {
 		fmt.Fprintf(text, "  %s %s", behavior, formatEstimate(candidate.NamedByBehavior[behavior]))

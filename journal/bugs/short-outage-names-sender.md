@@ -2,7 +2,7 @@
 
 Found while measuring [renewal](withheld-tip-fails-before-expiry.md). Every release has it.
 
-**Cause.** A tip is deferred only if its hour has passed. Otherwise it leaves a fixed few seconds after the restart. It looks like any other tip, but colluders that always guess the desk
+**Cause.** A tip is deferred only if its hour has passed. Otherwise it leaves soon after the restart. It looks like any other tip, but colluders that always guess the desk
 that has just returned are right for it. With the outbox's delays and a model of 10 returns an hour, as among 1,000 members, that is 99.8% of such tips. The model omits the variation of a start.
 
 **Failed attempt.** We deferred every pending anonymous tip after any outage, by removing `hasPassedHour` from `deferStaleBroadcasts`. That hides the return, but
@@ -14,6 +14,7 @@ that has just returned are right for it. With the outbox's delays and a model of
 | `core/short_outage_names_sender`: 48 real desks crash with an unsent tip, run for 2 minutes, and are off for 40 hours. One run each, on a loaded machine | All tips arrive 23 to 26 s after the start | All tips fail unsent |
 | Unsent and failed of 100 tips in the outbox's fixture, if the desk runs for 10 minutes, 1, 4 or 8 hours, and returns after 2 days | Not run | 96, 83, 37 and 0 |
 
-A shorter deferral does not help. By calculation, a minute leaves 92% named and P4 needs 2 hours, in which a desk can stop again.
+**Narrowed.** A returning desk now [holds](../../docs/protocol.md#the-hold) its tips in proportion to its outage, so the first tips after a return are no longer likely to be its own. That bounds how often an accusation is right.
+It does not lower the share of waiting tips for which the constant guess is right: by calculation, a minute leaves 92% named and P4 needs 2 hours. The test is `TestBroadcastsAroundAnOutageLeaveUniformlyAfterIt`.
 
 Expected failure: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage`.

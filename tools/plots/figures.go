@@ -58,7 +58,7 @@ func drawDomains() *chart {
 
 func drawChannels() *chart {
 	chart := newChart("Slow channels on a timer; 5% is dashed", "Channel length", "Named (%)")
-	lengths := []float64{1, 2, 4, 8, 16, 24, 32}
+	lengths := []float64{1, 2, 4, 8, 16, 32, 64}
 	for _, series := range []struct {
 		name      string
 		peerCount int
@@ -82,11 +82,11 @@ func drawChannels() *chart {
 		channels := model.NewChannelModel(design, 100_000, 1)
 		var points plotter.XYs
 		for _, length := range lengths {
-			points = append(points, plotter.XY{X: length, Y: 100 * channels.EstimateNamedShare(int(length)).Share})
+			points = append(points, plotter.XY{X: length, Y: 100 * channels.EstimateNamedShare(int(length), roster.ConversationShare).Share})
 		}
 		chart.addSeries(series.name, points)
 	}
-	chart.addReference(plotter.XY{X: 1, Y: 5}, plotter.XY{X: 32, Y: 5})
+	chart.addReference(plotter.XY{X: 1, Y: 5}, plotter.XY{X: 64, Y: 5})
 	setTicks(&chart.X, plot.LogScale{}, lengths...)
 	setTicks(&chart.Y, plot.LogScale{}, 0.01, 0.1, 1, 10, 100)
 	return chart

@@ -23,9 +23,6 @@ func (node *Node) takeContent(offer relay.Offer) relay.Content {
 	if node.hasStaleRoster() {
 		return relay.Content{}
 	}
-	if !node.roster.IsLarge() {
-		offer.Exposure = 0 // no anonymity is promised, so retries must not end a channel
-	}
 	return node.outbox.TakeAttempt(offer)
 }
 

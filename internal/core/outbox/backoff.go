@@ -57,7 +57,8 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 	}
 	count *= float64(sent.burst.size)
 	for _, linked := range outbox.entries {
-		if linked.Receipt.Tag != sent.Receipt.Tag && !slices.Contains(sent.sharers, linked) || linked.Message == nil {
+		// A channel's account has paid for the first burst of each broadcast, so a long queue alone defers nothing.
+		if (linked.Receipt.Tag != sent.Receipt.Tag || linked != sent && sent.prepaidBits != 0) && !slices.Contains(sent.sharers, linked) || linked.Message == nil {
 			continue
 		}
 		if linked.ArrivalCount += count; linked.ArrivalCount >= maxArrivalCount {

@@ -72,6 +72,9 @@ func (outbox *Outbox) getBurstSize(due *entry) int {
 		return max(min(outbox.conditions.WindowBurstSize, outbox.limits.MaxWindowCount), 1)
 	}
 	isSplit := outbox.meanSplitShare >= minSplitShare && due.Receipt.Sequence > 1 && due.isInAnonymousChannel()
+	if outbox.needsMerge(due) && due.isInAnonymousChannel() && !isSplit {
+		return outbox.Roster.Parameters.CountChannelWindows(due.burstCount)
+	}
 	if isSplit || outbox.needsMerge(due) {
 		return 1
 	}

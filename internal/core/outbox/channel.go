@@ -27,7 +27,7 @@ func (cause endCause) newError() error {
 		endBeforeStart: "it ended before this node's last start",
 		endFull:        "it is full, because more broadcasts than the network's max_channel_length would endanger its sender",
 		endLast:        "one of its broadcasts was submitted as the last",
-		endBudget:      "answers, amendments, retries, outages or late directories have spent its anonymity budget, so more broadcasts would endanger its sender",
+		endBudget:      "its broadcasts, their retries and the members that went offline meanwhile have spent its anonymity budget, so more broadcasts would endanger its sender",
 		endOutage:      "this node has been down since the channel's last broadcast, and another one would show that",
 		endFailure:     "one of its broadcasts has failed",
 		endRestored:    "this node was restored from a backup, which may lack the channel's latest broadcasts",
@@ -75,10 +75,6 @@ func (channel Channel) hasName(name string) bool {
 func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 	if submission.Channel != "" {
 		channel, exists := findNamedChannel(outbox.channels, outbox.exhaustedNames, submission.Channel)
-		if submission.CountLinked != nil && channel.hasKey() && !channel.IsUnlimited {
-			channel.linkedCount = max(channel.linkedCount, submission.CountLinked(channel.Key, int(outbox.Roster.GetChannelLimit())))
-			outbox.amendChannel(channel.Tag, func(charged *Channel) { charged.linkedCount = channel.linkedCount })
-		}
 		if err := outbox.checkChannel(submission, channel, exists); err != nil {
 			return Channel{}, outbox.confirmRefusal(submission, err)
 		}
@@ -195,7 +191,7 @@ func (outbox *Outbox) listDurableChannels() []Channel {
 	for index, channel := range durable {
 		switch {
 		case channel.hasKey():
-			durable[index].chargedSplitAt, durable[index].linkedCount = 0, 0
+			durable[index].meter, durable[index].lastUptimeBits = nil, 0
 		case recordedTags[channel.Tag]:
 			durable[index] = Channel{NameDigest: channel.NameDigest, Tag: channel.Tag}
 		default:
@@ -208,17 +204,7 @@ func (outbox *Outbox) listDurableChannels() []Channel {
 // isExhausted is false for an unchecked channel. Until a starting node has caught up, its
 // roster may be an earlier one, with a lower max_channel_length than the one in force.
 func (outbox *Outbox) isExhausted(channel Channel) bool {
-	return outbox.countRemaining(channel) == 0 && !outbox.isUnchecked(channel)
-}
-
-func (outbox *Outbox) countRemaining(channel Channel) int {
-	switch {
-	case !channel.hasKey(), outbox.isUnindexed(channel):
-		return 0
-	case channel.IsUnlimited:
-		return UnlimitedRemaining
-	}
-	return outbox.countAffordable(channel, int(channel.Last.Sequence))
+	return !outbox.canContinue(channel) && !outbox.isUnchecked(channel)
 }
 
 func (outbox *Outbox) findChannel(name string) int {

@@ -21,8 +21,6 @@ type ChannelSummary struct {
 	Tag       message.Tag
 	Sequence  uint32
 	Remaining int
-	// Key is for Submission.CountLinked, and must not leave the process.
-	Key message.ChannelKey
 }
 
 // ClosureID identifies one call of CloseChannel.
@@ -49,7 +47,7 @@ func (outbox *Outbox) ListChannels() []ChannelSummary {
 	summaries := make([]ChannelSummary, 0, len(outbox.channels))
 	for _, channel := range outbox.writer.storedChannels {
 		if channel.Name != "" {
-			summary := ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel), channel.Key}
+			summary := ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel)}
 			if summary.Remaining == 0 && !outbox.isExhausted(channel) {
 				summary.Remaining = 1 // the roster may be outdated until the channel is checked
 			}

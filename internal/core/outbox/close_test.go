@@ -48,7 +48,7 @@ func TestClosedChannelIsErasedAndItsPendingBroadcastIsAccepted(t *testing.T) {
 	f.store()
 	f.assertClosures(outbox.Closure{ID: id, IsStored: true, PendingCount: 1})
 	f.restart()
-	if actual, expected := f.ListChannels(), (outbox.ChannelSummary{Name: "b", Tag: other.Tag(), Sequence: 1, Remaining: channelLength - 1, Key: f.stored.Channels[0].Key}); len(actual) != 1 || actual[0] != expected {
+	if actual, expected := f.ListChannels(), (outbox.ChannelSummary{Name: "b", Tag: other.Tag(), Sequence: 1, Remaining: channelLength - 1}); len(actual) != 1 || actual[0] != expected {
 		t.Errorf("the channels are %+v; expected only %+v", actual, expected)
 	}
 	if _, err := f.CloseChannel("a"); !errors.Is(err, outbox.ErrUnknownChannel) {

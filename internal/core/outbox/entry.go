@@ -72,6 +72,8 @@ type transmission struct {
 
 	// deferredUntil: no burst starts earlier. outageDeferredUntil is its latest value that an outage has caused.
 	deferredUntil, outageDeferredUntil clock.Local
+	// heldUntil: no burst starts earlier either (hold.go).
+	heldUntil clock.Local
 	// isRenewalUnstored: a restart would resume from an earlier version of Message.
 	isRenewalUnstored bool
 	// firstSentAt is when this process cleared Renewal.IsUnsent, or 0.
@@ -83,6 +85,8 @@ type transmission struct {
 	windowID message.ID
 	// splitBits is what its channel's attempts in split rounds have revealed while it was queued.
 	splitBits float64
+	// prepaidBits is what its channel has paid for a first attempt that is still to come.
+	prepaidBits float64
 	// isAtTreeLimit: it is a one-shot broadcast that may have no more bursts without a merge.
 	isAtTreeLimit bool
 

@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -39,9 +40,10 @@ type fixture struct {
 	round  int
 	turn   uint64
 	stored outbox.Snapshot
-	// exposure is that of each attempt.
-	exposure  float64
-	directory directory
+	// leftOutShare is that of the pools of each attempt.
+	leftOutShare float64
+	hasWindows   bool
+	directory    directory
 	// attemptRounds and finalRounds record what an observer of the node could time.
 	attemptRounds map[message.ID][]int
 	finalRounds   map[message.ID]int
@@ -121,7 +123,11 @@ func (f *fixture) store() {
 func (f *fixture) buildOffer() relay.Offer {
 	releaseAt := f.getTime().Local.Add(treeRounds * time.Second)
 	f.turn++
-	return relay.Offer{ReleaseAt: releaseAt, Exposure: f.exposure, Turn: f.turn, MergedReleaseAt: clock.Never}
+	offer := relay.Offer{ReleaseAt: releaseAt, EligibleShare: 1 - f.leftOutShare, Turn: f.turn, MergedReleaseAt: clock.Never}
+	if f.hasWindows {
+		offer.MergedReleaseAt = releaseAt
+	}
+	return offer
 }
 
 func (f *fixture) runUntil(round int) {
@@ -155,6 +161,19 @@ func (f *fixture) submitMany(submission outbox.Submission, count int) (sent []*m
 		sent = append(sent, f.stored.Records[len(f.stored.Records)-1].Message)
 	}
 	return sent
+}
+
+// getExtraBits returns what a stored channel has spent beyond the cost of its broadcasts, in a fixture without a bitmap.
+func (f *fixture) getExtraBits(channelIndex int) float32 {
+	channel := f.stored.Channels[channelIndex]
+	return float32(math.Round(100*(float64(channel.SpentBits)-float64(channel.Last.Sequence)*f.Roster.GetChannelBudget().GetSlowBits())) / 100)
+}
+
+// spendBudget leaves the channel with tag just the bits for broadcastCount slow broadcasts.
+func (f *fixture) spendBudget(tag message.Tag, broadcastCount float64) {
+	channel := f.stored.Channels[slices.IndexFunc(f.stored.Channels, func(channel outbox.Channel) bool { return channel.Tag == tag })]
+	budget := f.Roster.GetChannelBudget()
+	f.ChargeSplit(tag, budget.Bits-float64(channel.SpentBits)-broadcastCount*budget.GetSlowBits()-0.01)
 }
 
 func (f *fixture) assertState(sent *message.Message, expected outbox.State) {

@@ -28,7 +28,7 @@ const (
 )
 
 // DeferralReason describes the state in which Outbox.HasDeferred is true.
-const DeferralReason = "a broadcast has waited through an outage of this node or has had many attempts, and is deferred " +
+const DeferralReason = "a broadcast follows an outage of this node or has had many attempts, and is deferred " +
 	"by up to an hour, or 8 in a network of under 7,200 members, so that its arrival does not reveal its sender; keep the node running"
 
 // drawHour returns the hour to sign at now.
@@ -52,6 +52,7 @@ func (outbox *Outbox) deferStaleBroadcasts(now clock.Instant) {
 	if hasResumed {
 		outbox.resumedAt = now.Local
 		outbox.drawDeferrals(now)
+		outbox.drawHold(now)
 	}
 	for _, sent := range outbox.entries {
 		if !isReady && sent.phase == phaseSending && outbox.isAnonymous(sent) && sent.Message.Hour() < message.GetHour(now.Network) {
@@ -114,7 +115,7 @@ func (outbox *Outbox) isDeferred(waiting *entry) bool {
 
 // HasDeferred reports whether a pending broadcast is deferred.
 func (outbox *Outbox) HasDeferred() bool {
-	return slices.ContainsFunc(outbox.entries, outbox.isDeferred)
+	return slices.ContainsFunc(outbox.entries, func(e *entry) bool { return outbox.isDeferred(e) || e.phase == phaseDue && outbox.isHeld(e) })
 }
 
 // checkDeferral returns a *BusyError if a successor in the channel could not be delivered yet.

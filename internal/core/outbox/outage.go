@@ -109,24 +109,17 @@ func (outbox *Outbox) selectDurableOutages(outages []Outage) []Outage {
 	})
 }
 
-// chargeOutages returns channel as it is for a submission at now. If the outages since
-// its last one leave no budget, it ends the channel and returns ErrChannelExhausted.
-func (outbox *Outbox) chargeOutages(now clock.Network, channel Channel) (Channel, error) {
-	if channel.IsUnlimited || !outbox.Roster.IsLarge() {
-		return channel, nil
-	}
+// chargeOutages updates channel for a submission at now, and reports whether the outages since its last one cost anything.
+func (outbox *Outbox) chargeOutages(now clock.Network, channel *Channel) (isCharged bool) {
 	if channel.SubmittedAt != 0 && now > channel.SubmittedAt {
-		channel.OutageBits += float32(outbox.computeOutageBits(now, channel))
-		if outbox.countRemaining(channel) == 0 {
-			outbox.endChannel(channel.Tag, endOutage)
-			return Channel{}, endOutage.newError()
-		}
+		bits := outbox.computeOutageBits(now, *channel)
+		channel.SpentBits, isCharged = channel.SpentBits+float32(bits), bits > 0
 		if interval := now.Sub(channel.SubmittedAt); channel.MinInterval == 0 || interval < channel.MinInterval {
 			channel.MinInterval = interval
 		}
 	}
 	channel.SubmittedAt = now
-	return channel, nil
+	return isCharged
 }
 
 // computeOutageBits returns what the most revealing timer would show of the interval that ends at now.

@@ -32,13 +32,10 @@ func TestChannelPaysForOutagesThatATimerWouldShow(t *testing.T) {
 				f.catchUp()
 			}
 			f.runUntil(test.submitRound)
-			receipt := f.stage(outbox.Submission{Payload: tip, Channel: "a"})
+			f.stage(outbox.Submission{Payload: tip, Channel: "a"})
 			f.store()
-			bits, leak := float64(f.stored.Channels[0].OutageBits), f.Roster.Parameters.ComputeLeak(1)
-			expectedRemaining := 97 - int(math.Ceil(bits/(leak.DropBits+leak.ThinningBits+leak.UptimeBits)))
-			if math.Abs(bits-test.expectedBits) > 0.2 || receipt.Remaining != expectedRemaining {
-				t.Errorf("%s, restart %t: %.1f bits and %d remaining; expected %.1f and %d",
-					name, isRestart, bits, receipt.Remaining, test.expectedBits, expectedRemaining)
+			if bits := float64(f.getExtraBits(0)); math.Abs(bits-test.expectedBits) > 0.2 {
+				t.Errorf("%s, restart %t: %.1f bits; expected %.1f", name, isRestart, bits, test.expectedBits)
 			}
 		}
 	}
@@ -46,8 +43,9 @@ func TestChannelPaysForOutagesThatATimerWouldShow(t *testing.T) {
 
 func TestOutageBeyondTheBudgetEndsTheChannel(t *testing.T) {
 	f := newAnonymousFixture(t)
-	f.Roster.Parameters.MaxChannelLength = channelLength
-	f.receive(f.submit("a"))
+	sent := f.submit("a")
+	f.receive(sent)
+	f.spendBudget(sent.Tag(), 1)
 	f.runUntil(1)
 	f.round = 100
 	f.runUntil(101)
@@ -78,8 +76,8 @@ func TestShortOutageIsChargedOnlyIfAKnownTimerSkipsATick(t *testing.T) {
 		f.runUntil(test.restartRound)
 		f.restartSlowly()
 		f.runUntil(test.submitRound)
-		if f.submit("a"); f.stored.Channels[0].OutageBits != test.expectedBits {
-			t.Errorf("%s: %v bits; expected %v", name, f.stored.Channels[0].OutageBits, test.expectedBits)
+		if f.submit("a"); f.getExtraBits(0) != test.expectedBits {
+			t.Errorf("%s: %v bits; expected %v", name, f.getExtraBits(0), test.expectedBits)
 		}
 	}
 }

@@ -27,7 +27,7 @@ type acceptanceTimer struct {
 }
 
 // isAcceptanceDue reports whether the listing of pending is replicated, and that has taken effect. For an anonymous
-// broadcast, the result changes only at the moment that all nodes compute, or a multiple of EffectDelay later.
+// broadcast, the result changes only at the moment of concealArrival, or a multiple of EffectDelay later.
 func (outbox *Outbox) isAcceptanceDue(now clock.Instant, pending *entry) bool {
 	if pending.Search.Result != SearchListed || !outbox.hasCurrentEpoch() {
 		return false
@@ -59,7 +59,7 @@ func (outbox *Outbox) isAcceptanceDue(now clock.Instant, pending *entry) bool {
 	if timer.checkAt = now.Local; outbox.isAnonymous(pending) {
 		timer.isDue, timer.checkAt = !isMissed, now.Local.Add(follower.EffectDelay-overdue%follower.EffectDelay)
 		if isMissed && !timer.isLate {
-			outbox.concealArrival(pending, follower.Acceptance{At: acceptance.At}, -overdue)
+			outbox.chargeAcceptance(pending, missedAcceptanceBits)
 		}
 	}
 	timer.isLate = timer.isLate || isMissed

@@ -2,6 +2,7 @@ package outbox_test
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -55,25 +56,63 @@ func TestTimeOfReturnShowsInNeitherAttemptsNorReceiptNorAcceptance(t *testing.T)
 func TestNeighborsCannotMoveTheAcceptanceWithinTheEffectDelay(t *testing.T) {
 	for delayRounds := range effectRounds {
 		f := newAnonymousFixture(t)
-		sent := f.submit("a")
+		sent, inChannel := f.submit(""), f.submit("a")
 		f.runUntil(burstSize + treeRounds)
-		f.signCheckpoint(sent)
+		f.signCheckpoint(sent, inChannel)
 		f.signReplication()
 		f.runUntil(f.round + delayRounds)
 		f.catchUp()
 		f.assertAttempts(sent, 1, 2)
-		if round, bits := f.finalRounds[sent.ID()], f.stored.Channels[0].OutageBits; round != burstSize+treeRounds+effectRounds || bits != 0 {
+		if round, bits := f.finalRounds[sent.ID()], f.getExtraBits(0); round != burstSize+treeRounds+effectRounds || bits != 0 {
 			t.Errorf("after a delay of %d s, the broadcast is accepted in round %d and costs %v bits", delayRounds, round, bits)
 		}
 	}
 }
 
-func TestLateCheckpointsEndAChannelUnlessTheNodeOrTheDirectoriesWereDown(t *testing.T) {
+// The fixture's rounds are too long for this, so the test ticks by itself.
+func TestLateCheckpointRevealsNoMoreThanItsCharge(t *testing.T) {
+	const trialCount, step, chargedBits = 2000, 250 * time.Millisecond, 0.08
+	f := newAnonymousFixture(t)
+	var shares [2][20]float64
+	for trial := range 2 * trialCount {
+		f.round = 0
+		f.resetNetwork()
+		sent, side := f.submitAndReturn("a"), trial%2
+		f.publishCheckpoint(sent)
+		late := f.signReplication()
+		f.runUntil(f.round + effectRounds)
+		for index := range shares[side] {
+			now := f.getTime()
+			now.Local, now.Network = now.Local.Add(time.Duration(index)*step), now.Network.Add(time.Duration(index)*step)
+			if index == side {
+				f.fetchCheckpoints(late)
+			}
+			f.Tick(now)
+			if f.store(); f.CountPending() == 0 {
+				shares[side][index] += 1.0 / trialCount
+				break
+			}
+		}
+	}
+	bits := 0.0
+	for side := range shares {
+		for index, share := range shares[side] {
+			if share > 0 {
+				bits += share / 2 * math.Log2(2*share/(shares[0][index]+shares[1][index]))
+			}
+		}
+	}
+	if t.Logf("%.3f bits", bits); bits < chargedBits/2 || bits > 1.1*chargedBits {
+		t.Errorf("expected about %v bits from the times %.2f", chargedBits, shares)
+	}
+}
+
+func TestLateCheckpointsAreChargedUnlessTheNodeOrTheDirectoriesWereDown(t *testing.T) {
 	for name, test := range map[string]struct {
 		delay        func(f *fixture)
 		expectedBits float32
 	}{
-		"late checkpoint":     {func(f *fixture) { f.signReplication(); f.runUntil(f.round + effectRounds) }, 1},
+		"late checkpoint":     {func(f *fixture) { f.signReplication(); f.runUntil(f.round + effectRounds) }, 0.16},
 		"restart":             {func(f *fixture) { f.signReplication(); outages["restart"](f, f.round+5) }, 0},
 		"partition":           {func(f *fixture) { f.signReplication(); outages["partition"](f, f.round+5) }, 0},
 		"stopped directories": {func(f *fixture) { f.runUntil(600); f.signReplication() }, 0},
@@ -81,11 +120,10 @@ func TestLateCheckpointsEndAChannelUnlessTheNodeOrTheDirectoriesWereDown(t *test
 		f := newAnonymousFixture(t)
 		sent := []*message.Message{f.submitAndReturn("a"), f.submitAndReturn("a")}
 		f.publishCheckpoint(sent...)
-		remaining := f.ListChannels()[0].Remaining
 		test.delay(f)
 		f.catchUp()
 		f.assertState(sent[1], outbox.StateAccepted)
-		if bits := f.stored.Channels[0].OutageBits; bits != test.expectedBits || (f.ListChannels()[0].Remaining < remaining) != (bits > 0) {
+		if bits := f.getExtraBits(0); bits != test.expectedBits {
 			t.Errorf("%s: the channel is charged %v bits, and is %+v; expected %v bits", name, bits, f.ListChannels()[0], test.expectedBits)
 		}
 	}
@@ -101,8 +139,8 @@ func TestBurstThatMeetsALateChangeOfTokenModeIsCharged(t *testing.T) {
 		f.runUntil(f.round + delayRounds)
 		f.fetchCheckpoints(change)
 		f.runUntil(effectRound)
-		if f.submitAndReturn("a"); f.stored.Channels[0].OutageBits != expectedBits {
-			t.Errorf("a delay of %d s costs %v bits; expected %v", delayRounds, f.stored.Channels[0].OutageBits, expectedBits)
+		if f.submitAndReturn("a"); f.getExtraBits(0) != expectedBits {
+			t.Errorf("a delay of %d s costs %v bits; expected %v", delayRounds, f.getExtraBits(0), expectedBits)
 		}
 	}
 }
@@ -499,7 +537,8 @@ func TestSenderWhoseHeadsAllArriveLateAccepts(t *testing.T) {
 func TestNeighborsCannotTimeTheAcceptanceAfterAPause(t *testing.T) {
 	for delayRounds := range 4 {
 		f := newAnonymousFixture(t)
-		sent := f.submitAndReturn("a")
+		f.submitAndReturn("a")
+		sent := f.submitAndReturn("")
 		f.confirmSpread()
 		commonRound := f.round + effectRounds
 		f.runUntil(f.round + 1)
@@ -508,7 +547,7 @@ func TestNeighborsCannotTimeTheAcceptanceAfterAPause(t *testing.T) {
 		f.publishCheckpoint()
 		f.runUntil(f.round + effectRounds)
 		f.assertState(sent, outbox.StateAccepted)
-		if lateRounds, bits := f.finalRounds[sent.ID()]-commonRound, f.stored.Channels[0].OutageBits; lateRounds%effectRounds != 0 || bits == 0 {
+		if lateRounds, bits := f.finalRounds[sent.ID()]-commonRound, f.getExtraBits(0); lateRounds%effectRounds != 0 || bits == 0 {
 			t.Errorf("the acceptance is %d s late and costs %v bits; expected a multiple of %d s, and a charge", lateRounds, bits, effectRounds)
 		}
 	}

@@ -55,7 +55,8 @@ func TestOnlyTheLimitAndTheSubmitterMarkTheLastMessage(t *testing.T) {
 			t.Errorf("IsLast is %t for sequence %d of %d", sent.IsLast(), sequence, channelLength)
 		}
 	}
-	f.ChargeSplit(f.submit("spent").Tag(), 0.5)
+	f = newAnonymousFixture(t)
+	f.spendBudget(f.submit("spent").Tag(), 1)
 	if f.submit("spent").IsLast() || f.submit("").IsLast() {
 		t.Error("a message is marked because of its channel's budget, or without a channel")
 	}

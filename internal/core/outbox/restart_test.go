@@ -123,8 +123,8 @@ func TestWaitAfterAShortRestartIsNoOutage(t *testing.T) {
 	f.round += 2
 	f.restartSlowly()
 	f.runUntil(34)
-	if f.submit("a"); f.stored.Channels[0].OutageBits != 0 {
-		t.Errorf("a restart of 2 s cost %v bits", f.stored.Channels[0].OutageBits)
+	if f.submit("a"); f.getExtraBits(0) != 0 {
+		t.Errorf("a restart of 2 s cost %v bits", f.getExtraBits(0))
 	}
 }
 
@@ -137,8 +137,8 @@ func TestChannelThatWasOpenedDuringTheSearchHasNoOutage(t *testing.T) {
 	f.receive(f.submit("a"))
 	f.runUntil(125)
 	f.submit("a")
-	if f.submit("old"); f.stored.Channels[0].OutageBits == 0 || f.stored.Channels[1].OutageBits != 0 {
-		t.Errorf("the stored channel was charged %v bits and the new one %v", f.stored.Channels[0].OutageBits, f.stored.Channels[1].OutageBits)
+	if f.submit("old"); f.getExtraBits(0) == 0 || f.getExtraBits(1) != 0 {
+		t.Errorf("the stored channel was charged %v bits and the new one %v", f.getExtraBits(0), f.getExtraBits(1))
 	}
 }
 
@@ -155,7 +155,7 @@ func TestEndedFeedStaysPublicAfterARestart(t *testing.T) {
 	}
 }
 
-// measureCrashCharge returns the OutageBits of a new channel after a crash in crashRound and an outage of outageRounds.
+// measureCrashCharge returns the extra bits of a new channel after a crash in crashRound and an outage of outageRounds.
 func (f *fixture) measureCrashCharge(crashRound, outageRounds int) float32 {
 	f.round = 0
 	f.resetNetwork()
@@ -165,7 +165,7 @@ func (f *fixture) measureCrashCharge(crashRound, outageRounds int) float32 {
 	f.restartSlowly()
 	f.runUntil(f.round + 21)
 	f.submit("a")
-	return f.stored.Channels[0].OutageBits
+	return f.getExtraBits(0)
 }
 
 func TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint(t *testing.T) {
@@ -188,7 +188,7 @@ func TestSecondRestartDuringTheSearchIsNoOutage(t *testing.T) {
 		f.restartSlowly()
 		f.runUntil(f.round + uptimeRounds)
 	}
-	if f.submit("a"); f.stored.Channels[0].OutageBits != 0 {
-		t.Errorf("two restarts of 2 s cost %v bits", f.stored.Channels[0].OutageBits)
+	if f.submit("a"); f.getExtraBits(0) != 0 {
+		t.Errorf("two restarts of 2 s cost %v bits", f.getExtraBits(0))
 	}
 }

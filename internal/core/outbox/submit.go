@@ -50,8 +50,14 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.Seed != nil && channel.Last.Sequence == 0 {
 		channel.Key = submission.Seed.Key
 	}
+	if submission.IsLinked {
+		if err := outbox.reserveReplies(&channel); err != nil {
+			return Receipt{}, err
+		}
+	}
 	outbox.recordUptime(now)
-	if channel, err = outbox.chargeOutages(now, channel); err != nil {
+	channel, prepaidBits, err := outbox.chargeSubmission(now, channel)
+	if err != nil {
 		return Receipt{}, err
 	}
 	if submission.EncodePayload != nil {
@@ -66,7 +72,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.addEntry(&entry{Record: record, transmission: transmission{phase: phaseDue, admissionProbability: outbox.conditions.AdmissionProbability}})
+	outbox.addEntry(&entry{Record: record, transmission: transmission{phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: outbox.conditions.AdmissionProbability}})
 	outbox.writer.isDirty = true
 	return record.Receipt, nil
 }
@@ -86,10 +92,13 @@ func (outbox *Outbox) buildRecord(now clock.Network, channel Channel, submission
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
-		if isAtLimit {
+		switch {
+		case isAtLimit:
 			channel.eraseKey(endFull)
-		} else if submission.IsLast {
+		case submission.IsLast:
 			channel.eraseKey(endLast)
+		case !channel.IsUnlimited && outbox.countAffordable(channel, outbox.getPresentCost()) == 0:
+			channel.eraseKey(endBudget)
 		}
 		record.Receipt.Remaining = outbox.countRemaining(channel)
 		outbox.saveChannel(channel)

@@ -176,9 +176,11 @@ func TestRefusalNamesTheOneCauseOfAChannelsEnd(t *testing.T) {
 	f.failInGap("a")
 	f.submitMany(outbox.Submission{Payload: tip, Channel: "b"}, channelLength)
 	f.submitMany(outbox.Submission{Payload: tip, Channel: "c", IsLast: true}, 1)
-	f.ChargeSplit(f.submit("d").Tag(), 1)
 	f.store()
-	for channel, cause := range map[string]string{"a": "has failed", "b": "it is full", "c": "as the last", "d": "budget"} {
+	for channel, cause := range map[string]string{"a": "has failed", "b": "it is full", "c": "as the last"} {
 		f.assertEnded(channel, cause)
 	}
+	f = newAnonymousFixture(t)
+	f.spendBudget(f.submit("d").Tag(), 0)
+	f.assertEnded("d", "budget")
 }

@@ -14,7 +14,7 @@ func newMergingFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
 		*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
-		parameters.RenewableMessages = 0
+		parameters.RenewableMessages, parameters.WindowSkipPercent = 0, 0
 	}).Roster)
 	return f
 }
@@ -52,8 +52,8 @@ func TestSingleTipGoesOnInWindowsAtTheTreeLimit(t *testing.T) {
 		"shortened burst": {"", outbox.Conditions{BurstSize: 7}, []int{7, 3, -1, -1}},
 		"small remainder": {"", outbox.Conditions{BurstSize: 4}, []int{4, 4, -1, -1}},
 		"all arrive":      {"", outbox.Conditions{BurstSize: 3, ArrivalProbability: 1}, []int{3, 3, 3, -1}},
-		"heavy loss":      {"", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{5, 5, -4, -4}},
-		"channel":         {"a", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{-1, -1, -1, -1}},
+		"heavy loss":      {"", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{5, 5, -5, -5}},
+		"channel":         {"a", outbox.Conditions{BurstSize: 5, WindowBurstSize: 5}, []int{-1, -1, -2, -3}},
 	} {
 		f := newMergingFixture(t)
 		f.submit(test.channel)

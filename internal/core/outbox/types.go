@@ -50,13 +50,12 @@ type Submission struct {
 	// Seed, if not nil, replaces the random draws on which the message's ID depends.
 	Seed *Seed
 	// IsLinked: readers can link the broadcast to others outside its channel, so it travels in a window.
+	// An anonymous channel reserves a part of its budget for those.
 	IsLinked bool
 	// MayHaveLeft: an earlier process may have sent the same message, so it cannot be cancelled.
 	MayHaveLeft bool
 	// EncodePayload, if not nil, returns the payload of the next message of channel, or a refusal. Payload then only identifies repeats.
 	EncodePayload func(channel Channel) ([]byte, error)
-	// CountLinked, if not nil, counts up to limit broadcasts outside the channel with key that are charged to its budget.
-	CountLinked func(key message.ChannelKey, limit int) int
 }
 
 // Seed is the same in all requests of one submission. A repeat whose first request a rollback
@@ -177,10 +176,12 @@ type Channel struct {
 	// IsPublic: the channel is a feed (feed.go). IsUnlimited holds too.
 	IsPublic bool
 	Last     message.Reference
-	// Exposure sums schedule.Sampler.GetExposure over the attempts of an anonymous channel.
-	Exposure float32
-	// OutageBits is what outages and late checkpoints have revealed of an anonymous channel's sender.
-	OutageBits float32
+	// SpentBits is the account of an anonymous channel (account.go).
+	SpentBits float32
+	// UnmeteredCount is its broadcasts from file versions without an account. Each costs as much as one of a slow channel.
+	UnmeteredCount uint16
+	// HasReplyReserve: one of its submissions was IsLinked.
+	HasReplyReserve bool
 	// SubmittedAt is the time of Last, and MinInterval the least time between two
 	// submissions. Each is 0 while it is unknown.
 	SubmittedAt clock.Network
@@ -190,8 +191,8 @@ type Channel struct {
 
 	// These are not stored. endCause would narrow down which channel an erased one was.
 	endCause       endCause
-	chargedSplitAt clock.Network
-	linkedCount    int
+	meter          *meter
+	lastUptimeBits float64
 }
 
 // ChannelListing is the position of a channel's latest listed broadcast.

@@ -8,9 +8,9 @@ import (
 )
 
 func TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds(t *testing.T) {
-	for splitCount, expected := range map[int]outbox.State{3: outbox.StatePending, 4: outbox.StateFailed} {
-		f := newAnonymousFixture(t)
-		sent := f.submitMany(nextInChannel, 3)
+	for splitCount, expected := range map[int]outbox.State{6: outbox.StatePending, 7: outbox.StateFailed} {
+		f := newMeteredFixture(t, 1000, 1000)
+		sent := f.submitMany(outbox.Submission{Payload: make([]byte, 4000), Channel: "a"}, 3)
 		f.runUntil(1)
 		for range splitCount {
 			f.ChargeSplit(sent[0].Tag(), 1)

@@ -11,9 +11,9 @@ import (
 
 // Offer describes a free tree that this node is about to emit.
 type Offer struct {
-	// ReleaseAt is when its leaves release it, and Exposure is Sampler.GetExposure.
-	ReleaseAt clock.Local
-	Exposure  float64
+	// ReleaseAt is when its leaves release it, and EligibleShare is Sampler.GetMeanEligibleShare.
+	ReleaseAt     clock.Local
+	EligibleShare float64
 	// Turn numbers the trees of a member with a tree rate of 1, reserved ones included. Another member
 	// has several trees in a turn, and a message in two of them would show that its sender is such a member.
 	Turn uint64
@@ -74,12 +74,12 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	if treeCount := treeRate * int(generation.Parameters.TreesPerRound); len(relay.lanes) != treeCount {
 		relay.lanes = make([]lane, treeCount)
 	}
-	cells, exposure := relay.buildPathProbe(generation, round, present.sampler), present.sampler.GetExposure()
+	cells, eligibleShare := relay.buildPathProbe(generation, round, present.sampler), present.sampler.GetMeanEligibleShare()
 	for index := range relay.lanes {
 		if index%treeRate == 0 {
 			relay.turn++
 		}
-		planned, opened := relay.planTree(present, &relay.lanes[index], exposure)
+		planned, opened := relay.planTree(present, &relay.lanes[index], eligibleShare)
 		cells = append(cells, relay.buildTree(present, planned)...)
 		relay.RecordTree(Tree{generation.schedule, round, planned.releaseRound, planned.content, opened})
 		relay.Counters.Increment(counter.TreeEmitted)
@@ -88,13 +88,13 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 }
 
 // planTree returns the route to which the next tree of sequence belongs, and Tree.Opened.
-func (relay *Relay) planTree(present emission, sequence *lane, exposure float64) (*route, *message.Message) {
+func (relay *Relay) planTree(present emission, sequence *lane, eligibleShare float64) (*route, *message.Message) {
 	sequence.discardEnded(present)
 	cover := relay.planCover(present, sequence)
 	if reserved := findWindow(sequence.windows, present.round); reserved != nil {
 		return &reserved.route, nil
 	}
-	offer := Offer{ReleaseAt: present.getReleaseTime(present.round), Exposure: exposure, Turn: relay.turn, MergedReleaseAt: clock.Never}
+	offer := Offer{ReleaseAt: present.getReleaseTime(present.round), EligibleShare: eligibleShare, Turn: relay.turn, MergedReleaseAt: clock.Never}
 	// The window is drawn for cover too, so that the work does not show a sender.
 	next := relay.drawWindow(present, sequence.windows)
 	if next != nil {

@@ -43,6 +43,14 @@ func (absence Absence) Contains(member roster.Index) bool {
 	return absence.getByte(int(member/8))&(1<<(member%8)) != 0
 }
 
+// CountAbsent returns the number of members in absence.
+func (absence Absence) CountAbsent() (count int) {
+	for _, value := range absence {
+		count += bits.OnesCount8(value)
+	}
+	return count
+}
+
 func (absence Absence) getByte(index int) byte {
 	if index < len(absence) {
 		return absence[index]

@@ -59,13 +59,8 @@ func (sampler *Sampler) getEligibleShare(layer int, group Group) float64 {
 	return sampler.schedule.GetEligibleShare(sampler.round, layer, group, sampler.absence)
 }
 
-// exposureExponent is how the exposure of an attempt grows with the colluders' share of
-// one pool. In the model, 1.3 times the share in each of nine layers gives 7.3 times the exposure.
-const exposureExponent = 0.85
-
-// GetExposure returns how much more an attempt of this round can reveal than one over
-// whole pools. It assumes that every relay that is left out is honest.
-func (sampler *Sampler) GetExposure() float64 {
+// GetMeanEligibleShare returns the geometric mean, over the layers of this round, of the share of relays that are not left out.
+func (sampler *Sampler) GetMeanEligibleShare() float64 {
 	product := 1.0
 	for layer := 1; layer < len(sampler.schedule.pools); layer++ {
 		sum, groupCount := 0.0, sampler.schedule.countGroups(layer)
@@ -74,7 +69,7 @@ func (sampler *Sampler) GetExposure() float64 {
 		}
 		product *= sum / float64(groupCount)
 	}
-	return math.Pow(product, exposureExponent)
+	return math.Pow(product, -1/float64(len(sampler.schedule.pools)-1))
 }
 
 // SampleChildren draws the children of parent uniformly from its group in the pool of

@@ -9,16 +9,16 @@ import (
 )
 
 func TestWithoutEvidenceTheBestGuessIsBlind(t *testing.T) {
-	if actual := (roster.Leak{}).EstimateNamedShare(5, 1000); math.Abs(actual*800-1) > 0.01 {
+	if actual := (roster.Leak{}).EstimateNamedShare(5, 1000, 1); math.Abs(actual*800-1) > 0.01 {
 		t.Errorf("named share is %v; expected 1 in 800 honest members", actual)
 	}
 }
 
 func TestChannelLimitFollowsTheSizeAndTheTree(t *testing.T) {
-	for memberCount, minLength := range map[int]uint32{1000: 8, 2000: 10, 10_000: 14, 50_000: 18} {
+	for memberCount, minLength := range map[int]uint32{1000: 15, 2000: 20, 10_000: 32, 50_000: 45} {
 		parameters := roster.NewDefaultParameters(memberCount)
 		leak := parameters.ComputeLeak(1)
-		named := leak.EstimateNamedShare(int(parameters.MaxChannelLength), memberCount)
+		named := leak.EstimateNamedShare(float64(parameters.MaxChannelLength), memberCount, roster.ConversationShare)
 		t.Logf("%d members: limit %d, named %.4f, %+v", memberCount, parameters.MaxChannelLength, named, leak)
 		if parameters.MaxChannelLength < minLength || named > roster.MaxNamedShare {
 			t.Errorf("%d members: expected a limit of at least %d within the promise", memberCount, minLength)

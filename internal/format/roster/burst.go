@@ -30,7 +30,7 @@ func (parameters Parameters) EstimatePatternShare(treeCount, memberCount, relayC
 	tree, leafLayer := newBudget(parameters, float64(relayCount)/float64(memberCount)), parameters.Fanout.LayerCount()
 	dropShare, copyCount := tree.colluderRelayShare, treeCount*tree.Fanout[0]
 	seenShare := (1 - dropShare) * math.Pow(naturalHopSuccess, float64(leafLayer)) * tree.getChainShare(leafLayer, leafLayer)
-	suspectCount := honestShare * onlineHonestShare * float64(memberCount)
+	suspectCount := honestShare * OnlineHonestShare * float64(memberCount)
 	for seenCount := range copyCount + 1 {
 		unseenCount, higherShare := copyCount-seenCount, 0.0
 		for dropCount := unseenCount; dropCount >= 0 && higherShare < 1; dropCount-- {

@@ -21,13 +21,3 @@ func (parameters Parameters) getLegacyScalars() Scalars {
 	scalars.MaxChannelLength = min(scalars.MaxChannelLength, maxLegacyChannelLength)
 	return scalars
 }
-
-// GetChannelLimit returns the most broadcasts that this node sends in one anonymous channel. If b permits
-// fewer copies than min_copy_count, max_channel_length may have been computed for more copies than a window has.
-func (roster *Roster) GetChannelLimit() uint32 {
-	parameters := roster.Parameters
-	if parameters.MergeLayer == 0 || parameters.GetMinCopyCount() == int(parameters.MinCopyCount) || roster.ActiveCount() < MinAnonymousMemberCount {
-		return parameters.MaxChannelLength
-	}
-	return min(parameters.MaxChannelLength, parameters.ComputeChannelLimit(roster.ActiveCount(), roster.RelayCount()))
-}

@@ -8,10 +8,10 @@ import (
 )
 
 func TestChannelLimitFollowsACappedCopyCount(t *testing.T) {
-	for leafCount, expected := range map[int]uint32{3: 8, 1: 5} {
+	for leafCount, expected := range map[int]uint32{3: 15, 1: 7} {
 		members := rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
 			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
-			parameters.Fanout[parameters.Fanout.LayerCount()-1] = leafCount
+			parameters.Fanout[parameters.Fanout.LayerCount()-2] = leafCount
 		}).Roster
 		if actual := members.GetChannelLimit(); actual != expected {
 			t.Errorf("with %d leaves, the channel limit is %d; expected %d", leafCount, actual, expected)

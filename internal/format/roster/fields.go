@@ -28,6 +28,7 @@ func (parameters *Parameters) listParameterFields() []parameterField {
 		bindParameter(extension.Critical|5, &parameters.MinCopyCount, 0),
 		bindParameter(extension.Critical|6, &parameters.FirstSlotMs, 0),
 		bindParameter(extension.Critical|7, &parameters.RenewableMessages, 0),
+		bindParameter(extension.Critical|0x21, &parameters.WindowSkipPercent, 0),
 	}
 }
 

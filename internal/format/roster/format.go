@@ -179,6 +179,7 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 		return nil, err
 	}
 	roster.deriveSingleTipLimits()
+	roster.deriveChannelBudget()
 	return roster, nil
 }
 

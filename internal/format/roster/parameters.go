@@ -42,6 +42,9 @@ type Parameters struct {
 	// so that the count at the merge says little about drops. More copies fail less often,
 	// and lower the rate at which one node can send. Both sizes are capped at b root cells.
 	MinCopyCount uint32 `toml:"min_copy_count" json:"min_copy_count"`
+	// WindowSkipPercent is the probability that a channel's sender fills a window with cover. That looks
+	// like a failure, so the failures that first hops cause reveal less. Each skip costs one retry's latency.
+	WindowSkipPercent uint32 `toml:"window_skip_percent" json:"window_skip_percent"`
 	// ThinningLayer is the first layer in which cover may end, or 0 if all cover reaches the
 	// leaves. Each layer less saves one cell per root copy, and multiplies by 4.5 the share of
 	// senders whose cover a chain of colluders can recognize.
@@ -151,10 +154,11 @@ func NewDefaultParameters(memberCount int) Parameters {
 	if memberCount < MinAnonymousMemberCount {
 		return parameters
 	}
-	parameters.Fanout = shape.Fanout{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}
+	parameters.Fanout = shape.Fanout{1, 1, 1, 1, 1, 1, 1, 1, 1, 3, 1}
 	parameters.MergeLayer = 8
-	parameters.MergeWindow = 10
+	parameters.MergeWindow = 8
 	parameters.MinCopyCount = 2
+	parameters.WindowSkipPercent = 5
 	parameters.ThinningLayer = 4
 	parameters.QuietSkipCount = 2
 	parameters.BatchSize = 20
@@ -188,6 +192,7 @@ func (parameters Parameters) Validate() error {
 	}{
 		{"trees_per_round", parameters.TreesPerRound, 1, 256},
 		{"quiet_skip_count", parameters.QuietSkipCount, 0, 7},
+		{"window_skip_percent", parameters.WindowSkipPercent, 0, 25},
 		{"batch_size", parameters.BatchSize, 1, 1024},
 		{"min_pool_size", parameters.MinPoolSize, 2, 1 << 20},
 		{"round_ms", parameters.RoundMs, 50, 60_000},

@@ -78,6 +78,7 @@ type Roster struct {
 	simulatedMemberCount int
 	isThinningSimulated  bool
 	singleTipLimits      SingleTipLimits
+	channelBudget        ChannelBudget
 }
 
 // Operator returns the key that signed the roster.

@@ -16,6 +16,7 @@ type SingleTipLimits struct {
 // estimateRetriedShare returns how often colluders name the sender of a single tip that has had treeCount trees without
 // a merge, and windowCount windows. Each bit from a window at most doubles the share, and each root copy can be traced.
 func (parameters Parameters) estimateRetriedShare(treeCount, windowCount, memberCount, relayCount int) float64 {
+	parameters.WindowSkipPercent = 0 // Only channels skip windows.
 	relayShare := float64(relayCount) / float64(memberCount)
 	leak, broadcastCount := parameters.ComputeLeak(relayShare), float64(windowCount)/forcedAttemptCount
 	traceShare := float64(treeCount*parameters.Fanout[0])*newBudget(parameters, relayShare).computeCopyTraceShare() + broadcastCount*leak.TraceShare

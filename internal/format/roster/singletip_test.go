@@ -8,7 +8,7 @@ import (
 
 func TestSingleTipLimitsFallWithTheShareOfRelays(t *testing.T) {
 	for counts, expected := range map[[2]int]roster.SingleTipLimits{
-		{1000, 1000}:     {MaxTreeCount: 10, MaxWindowCount: 4},
+		{1000, 1000}:     {MaxTreeCount: 10, MaxWindowCount: 5},
 		{1000, 750}:      {MaxTreeCount: 6, MaxWindowCount: 1},
 		{1000, 650}:      {MaxTreeCount: 3, MaxWindowCount: 1},
 		{1000, 500}:      {MaxTreeCount: 1, MaxWindowCount: 1, HasTooFewRelays: true},

@@ -17,6 +17,7 @@ func (roster *Roster) SimulateAsLarge(memberCount int) *Roster {
 	copied := *roster
 	copied.simulatedMemberCount = memberCount
 	copied.deriveSingleTipLimits()
+	copied.deriveChannelBudget()
 	return &copied
 }
 

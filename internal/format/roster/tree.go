@@ -56,6 +56,31 @@ func (parameters *Parameters) Override(setValues func() error) error {
 // is none. Its children see the delay too, so a further layer hides that from the merge.
 func (parameters Parameters) GetDelayLayer() int { return max(int(parameters.MergeLayer)-2, 0) }
 
+// GetSentShare returns the share of a channel's windows that are not skipped.
+func (parameters Parameters) GetSentShare() float64 {
+	if parameters.MergeLayer == 0 {
+		return 1
+	}
+	return 1 - float64(parameters.WindowSkipPercent)/100
+}
+
+// CountChannelWindows returns the windows in the next burst of a channel's broadcast: 1, 1, 2, 3 and so on, up to max_burst_size.
+// Three bursts then deliver 99% against colluders that the monitor cannot see. The count follows from failures, which are
+// public, and not from a measured loss, so the leak budget can include it.
+func (parameters Parameters) CountChannelWindows(failedBurstCount int) int {
+	return max(min(failedBurstCount, int(parameters.MaxBurstSize)), 1)
+}
+
+// GetSignalLayer returns the first layer with several relays under one root copy, or else the last layer. Colluders
+// in it or its parent layer can choose how many leaves release a cell, which gossip shows. So later layers do not
+// keep them from linking a release to the merge.
+func (parameters Parameters) GetSignalLayer() int {
+	if index := slices.IndexFunc(parameters.Fanout[1:], func(childCount int) bool { return childCount > 1 }); index >= 0 {
+		return index + 2
+	}
+	return parameters.Fanout.LayerCount()
+}
+
 // GetQuietStride returns the distance between the rounds that have trees while the network is quiet.
 func (parameters Parameters) GetQuietStride() int { return int(parameters.QuietSkipCount) + 1 }
 

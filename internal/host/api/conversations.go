@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -84,25 +83,10 @@ func (handler *handler) prepareConversation(request *http.Request, query url.Val
 	if err != nil {
 		return nil, err
 	}
-	log := handler.backend.GetConversationLog()
-	if log != nil && submission.Channel != "" && !submission.IsPublic {
-		log.ChargeChannel(request.Context(), submission, handler.findChannelKey(request.Context(), submission.Channel))
-	}
 	if parsed.Text = submission.Payload; parsed.Kind != client.KindTip || parsed.Secret != nil {
-		draft, err = log.NewDraft(request.Context(), parsed, submission)
+		draft, err = handler.backend.GetConversationLog().NewDraft(request.Context(), parsed, submission)
 	}
 	return draft, err
-}
-
-// findChannelKey returns the zero key unless the caller has a stored channel with name.
-func (handler *handler) findChannelKey(ctx context.Context, name string) message.ChannelKey {
-	channels, _ := handler.backend.ListChannels(ctx) // It fails only at a stop, which fails the submission too.
-	for _, channel := range channels {
-		if channel.Name == name {
-			return channel.Key
-		}
-	}
-	return message.ChannelKey{}
 }
 
 func (handler *handler) serveReplies(writer http.ResponseWriter, request *http.Request, query url.Values) error {

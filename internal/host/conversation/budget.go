@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"strconv"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
-	"treecast/internal/format/message"
-	"treecast/internal/host/store"
 )
 
-// A tip, its channel and their answers and amendments share one leak budget. The nth answer or amendment
+// A tip, its channel and their answers and amendments share one leak budget, of which the channel has a fixed part. The nth answer or amendment
 // carries the nth marker of a budgetKey. Whoever has that key can count them in any desk's log, and nobody else can.
 
 // maxMarkerNumber bounds the lookups of one count, and so a budget, whatever max_channel_length is.
@@ -68,25 +65,33 @@ func (secret Secret) applyMask(input, messageKey []byte, sequence uint32) (outpu
 // budget is what the log shows of one secret's tip. It has only fallbackKey if the desk lacks that tip.
 type budget struct {
 	account
+	// channelLength is what the tip and its channel count for.
 	channelLength int
 	fallbackKey   budgetKey
 }
 
-func (log *Log) readBudget(ctx context.Context, secret Secret) (budget, error) {
+func (log *Log) readBudget(secret Secret) (budget, error) {
 	found := budget{fallbackKey: deriveBudgetKey(secret)}
 	tip, err := log.findTip(secret.deriveAuthor())
 	if tip == nil {
 		return found, err
 	}
 	encoded := secret.applyMask(tip.tip.MaskedAccount[:], tip.Message.PublicKey(), tip.Message.Sequence())
-	found.account, found.channelLength = account{channelKind(encoded[0]), budgetKey(encoded[1:])}, int(tip.Message.Sequence())
+	found.account, found.channelLength = account{channelKind(encoded[0]), budgetKey(encoded[1:])}, 1
 	if found.channelKind == channelAnonymous {
-		hasTag := func(tag message.Tag, _ []byte) bool { return tag == tip.Message.Tag() }
-		_, err = log.ScanMessages(ctx, tip.position, hasTag, func(_ inbox.Position, entry store.Entry) {
-			found.channelLength = max(found.channelLength, int(entry.Message.Sequence()))
-		})
+		found.channelLength = log.getChannelPart()
 	}
 	return found, err
+}
+
+// getLimit returns the most broadcasts that may be linked to a tip.
+func (log *Log) getLimit() int {
+	return int(min(log.desk.GetRoster().GetChannelBudget().GetSlowLength(), maxMarkerNumber))
+}
+
+// getChannelPart returns how many of those stand for the tip's anonymous channel, however long that is.
+func (log *Log) getChannelPart() int {
+	return max(log.getLimit()-log.desk.GetRoster().GetChannelBudget().GetReplyReserve(), 1)
 }
 
 // markerTest reports whether a marker is in use.
@@ -132,22 +137,4 @@ func (draft *Draft) countLinked(isUsed markerTest) int {
 		count = max(count, b.channelLength+b.key.countMarkers(isUsed, draft.limit))
 	}
 	return count
-}
-
-// ChargeChannel makes submission charge its channel, which has storedKey unless it is new, for the answers and amendments of that channel's tips.
-func (log *Log) ChargeChannel(ctx context.Context, submission *outbox.Submission, storedKey message.ChannelKey) {
-	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
-	defer cancel()
-	loggedCount, _ := log.countLogged(ctx, func(isUsed markerTest) int { // An unreadable log must not stop a channel.
-		return deriveBudgetKey(storedKey).countMarkers(isUsed, int(log.desk.GetRoster().GetChannelLimit()))
-	})
-	submission.CountLinked = func(key message.ChannelKey, limit int) int {
-		log.mutex.Lock()
-		defer log.mutex.Unlock()
-		count := deriveBudgetKey(key).countMarkers(log.index.isMarkerRecent, limit)
-		if key == storedKey {
-			return max(count, loggedCount)
-		}
-		return count
-	}
 }

@@ -35,6 +35,10 @@ type Draft struct {
 	log    *Log
 	limit  int
 	budget budget
+	// slowBits is what counts as one broadcast. The core cannot ask for the roster.
+	slowBits float64
+	// isInChannel: the request names a channel.
+	isInChannel bool
 	// plaintext and recipientKey are set for a question or an answer.
 	plaintext    *plaintext
 	recipientKey [keySize]byte
@@ -52,7 +56,7 @@ type Draft struct {
 // NewDraft makes submission send request. If the log refuses the request, submission.EncodePayload returns that error, so that
 // a repeat of a stored request still finds its receipt.
 func (log *Log) NewDraft(ctx context.Context, request Request, submission *outbox.Submission) (*Draft, error) {
-	draft := &Draft{Request: request, log: log, limit: int(min(log.desk.GetRoster().GetChannelLimit(), maxMarkerNumber))}
+	draft := &Draft{Request: request, log: log, limit: log.getLimit(), isInChannel: submission.Channel != "", slowBits: log.desk.GetRoster().GetChannelBudget().GetSlowBits()}
 	maxSize := client.MaxFramedSize
 	if request.Kind.IsReply() {
 		maxSize, draft.plaintext = client.MaxReplySize, &plaintext{}
@@ -111,7 +115,7 @@ func (draft *Draft) readFrames(ctx context.Context) (err error) {
 	if err := draft.log.updateIndex(ctx); err != nil {
 		return err
 	}
-	if draft.budget, err = draft.log.readBudget(ctx, *draft.Secret); err != nil {
+	if draft.budget, err = draft.log.readBudget(*draft.Secret); err != nil {
 		return err
 	}
 	latest, err := draft.log.findAmendment(draft.Secret.deriveAuthor())
@@ -194,7 +198,7 @@ func (draft *Draft) encodePayload(channel outbox.Channel) (payload []byte, err e
 		f.tip.MaskedAccount = author.applyMask(append([]byte{byte(created.channelKind)}, created.key[:]...), messageKey, channel.Last.Sequence+1)
 		err = draft.reserveAuthor()
 	default:
-		f.linked, err = draft.chargeBudget()
+		f.linked, err = draft.chargeBudget(float64(channel.SpentBits))
 	}
 	return f.encodePayload(author, channel), err
 }

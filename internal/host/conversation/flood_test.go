@@ -9,7 +9,6 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/inbox"
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
 )
@@ -111,9 +110,8 @@ func TestFloodAndDamagedTableLoseNoRetractionOrCharge(t *testing.T) {
 	retraction := f.deliverRequest(Request{Kind: client.KindRetraction, Secret: &secret})
 	f.indexFlood(20_000)
 	for range 2 {
-		var submission outbox.Submission
-		if f.ChargeChannel(t.Context(), &submission, channel.Key); submission.CountLinked(channel.Key, testChannelLimit) != 1 {
-			t.Error("the channel is not charged for the retraction")
+		if count, _ := f.countLogged(t.Context(), func(isUsed markerTest) int { return deriveBudgetKey(channel.Key).countMarkers(isUsed, testChannelLimit) }); count != 1 {
+			t.Error("the channel's reserve is not charged for the retraction")
 		}
 		f.checkAmendment(tip, retraction, client.StatusRetracted)
 		_ = os.Truncate(filepath.Join(f.directory, "frames"), 0) // The rebuilt table has no file.

@@ -1,12 +1,9 @@
 package conversation
 
 import (
-	"fmt"
 	"testing"
 
 	"treecast/client"
-	"treecast/internal/core/outbox"
-	"treecast/internal/testutil/knownbug"
 )
 
 func TestCopiedReplyKeyDoesNotRedirectQuestions(t *testing.T) {
@@ -20,22 +17,28 @@ func TestCopiedReplyKeyDoesNotRedirectQuestions(t *testing.T) {
 	}
 }
 
-func TestChannelIsChargedForRemovedCorrections(t *testing.T) {
+func TestCorrectionsStayWithinTheReserveOfTheirChannel(t *testing.T) {
 	f, secret, channel := newFixture(t), drawSecret(), newChannel()
 	channel.Name = "story"
 	payload, err := f.encodeRequest(channel, Request{Kind: client.KindTip, Secret: &secret})
 	checkNoError(t, err)
 	f.appendMessages(f.signPayload(channel, payload))
-	f.deliverRequest(Request{Kind: client.KindCorrection, Secret: &secret})
-	checkCharge := func() error {
-		var submission outbox.Submission
-		f.ChargeChannel(t.Context(), &submission, channel.Key)
-		if count := submission.CountLinked(channel.Key, testChannelLimit); count != 1 {
-			return fmt.Errorf("the channel is charged for %d corrections; expected 1", count)
-		}
-		return nil
+	correction := Request{Kind: client.KindCorrection, Secret: &secret}
+	for range testChannelLimit / 2 {
+		f.deliverRequest(correction)
 	}
-	checkNoError(t, checkCharge())
-	f.expireEntries()
-	knownbug.ExpectFailure(t, "amendments-go-uncharged", checkCharge())
+	if _, err := f.encodeRequest(newChannel(), correction); client.GetErrorCode(err) != client.CodeBudgetExhausted {
+		t.Errorf("a correction beyond the channel's reserve gave %v", err)
+	}
+}
+
+func TestCorrectionOverSmallPoolsCountsAsSeveral(t *testing.T) {
+	f, secret, carrier := newFixture(t), drawSecret(), newChannel()
+	f.deliverRequest(Request{Kind: client.KindTip, Secret: &secret})
+	carrier.SpentBits = float32((testChannelLimit - 1) * f.network.Roster.GetChannelBudget().GetSlowBits())
+	for _, expected := range []client.ErrorCode{"", client.CodeBudgetExhausted} {
+		if _, err := f.encodeRequest(carrier, Request{Kind: client.KindCorrection, Secret: &secret}); client.GetErrorCode(err) != expected {
+			t.Errorf("the correction gave %v; expected %q", err, expected)
+		}
+	}
 }

@@ -1,6 +1,8 @@
 package conversation
 
 import (
+	"math"
+
 	"treecast/client"
 )
 
@@ -18,7 +20,8 @@ func (draft *Draft) reserveAuthor() error {
 }
 
 // chargeBudget reserves the next marker and revision, unless the budget is spent.
-func (draft *Draft) chargeBudget() (fields linkedFields, err error) {
+// chargeBudget counts a broadcast that costs bits as several if the pools are small.
+func (draft *Draft) chargeBudget(bits float64) (fields linkedFields, err error) {
 	index, author, b := &draft.log.index, draft.Secret.deriveAuthor(), draft.budget
 	draft.log.mutex.Lock()
 	defer draft.log.mutex.Unlock()
@@ -26,7 +29,7 @@ func (draft *Draft) chargeBudget() (fields linkedFields, err error) {
 	if err := draft.checkBudget(linkedCount); err != nil {
 		return fields, err
 	}
-	draft.LinkedCount = linkedCount + 1
+	draft.LinkedCount = linkedCount + max(min(int(math.Round(bits/draft.slowBits)), draft.limit-linkedCount), 1)
 	fields.Marker = b.key.deriveMarker(draft.LinkedCount - b.channelLength)
 	recentRevision, _ := index.recentRevisions.Get(author)
 	revision := max(draft.latest.revision, draft.loggedRevision, recentRevision, index.pending[author].revision) + 1
@@ -73,7 +76,9 @@ func (draft *Draft) CompleteReceipt(receipt *client.Receipt) {
 	switch draft.Kind {
 	case client.KindQuestion:
 	case client.KindTip:
-		receipt.LinkedCount = int(receipt.Sequence)
+		if receipt.LinkedCount = 1; draft.isInChannel && receipt.Remaining != nil {
+			receipt.LinkedCount = draft.log.getChannelPart()
+		}
 	default:
 		draft.log.mutex.Lock()
 		defer draft.log.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -26,12 +27,19 @@ type storedChannel struct {
 	LastHour     uint32
 	LastDigest   [32]byte
 	Origin       [16]byte
-	Exposure     float32
+	// Up to version 5, these 4 bytes are a float32 to which each broadcast added up to legacyBroadcastExposure.
+	UnmeteredCount, Flags uint16
 }
 
+const (
+	legacyBroadcastExposure = 30
+	replyReserveFlag        = 1
+)
+
+// storedChannelUse has only the bits of outages up to version 5.
 type storedChannelUse struct {
 	IsPublic                 bool
-	OutageBits               float32
+	SpentBits                float32
 	SubmittedAt, MinInterval int64
 }
 
@@ -163,14 +171,17 @@ func decodeOutages(input *decoder) (outages []outbox.Outage) {
 }
 
 func appendChannel(output []byte, channel outbox.Channel) []byte {
-	last := channel.Last
+	last, flags := channel.Last, uint16(0)
+	if channel.HasReplyReserve {
+		flags = replyReserveFlag
+	}
 	output = appendValue(output, storedChannel{
 		channel.Key, channel.Tag, channel.IsUnlimited,
-		last.Sequence, uint32(last.Hour), last.Digest, last.Origin, channel.Exposure,
+		last.Sequence, uint32(last.Hour), last.Digest, last.Origin, channel.UnmeteredCount, flags,
 	})
 	output = appendValue(appendList(output, []byte(channel.Name)), storedNameDigest(channel.NameDigest))
 	output = appendValue(output, storedChannelUse{
-		channel.IsPublic, channel.OutageBits, int64(channel.SubmittedAt), int64(channel.MinInterval),
+		channel.IsPublic, channel.SpentBits, int64(channel.SubmittedAt), int64(channel.MinInterval),
 	})
 	return append(appendValue(output, storedChannelListing(channel.Listed)), byte(last.Form))
 }
@@ -274,17 +285,22 @@ func decodeChannel(input *decoder, version uint32) outbox.Channel {
 	stored := decodeValue[storedChannel](input)
 	channel := outbox.Channel{
 		Name: string(decodeList[byte](input)), Key: stored.Key, Tag: stored.Tag,
-		IsUnlimited: stored.IsUnlimited, Exposure: stored.Exposure,
+		IsUnlimited: stored.IsUnlimited, UnmeteredCount: stored.UnmeteredCount, HasReplyReserve: stored.Flags&replyReserveFlag != 0,
 		Last: message.Reference{
 			Sequence: stored.LastSequence, Hour: message.Hour(stored.LastHour),
 			Digest: stored.LastDigest, Origin: stored.Origin,
 		},
 	}
+	if version < 6 {
+		exposure := math.Float32frombits(uint32(stored.UnmeteredCount)<<16 | uint32(stored.Flags))
+		count := max(math.Ceil(float64(exposure)/legacyBroadcastExposure), float64(stored.LastSequence))
+		channel.UnmeteredCount, channel.HasReplyReserve = uint16(min(count, math.MaxUint16)), false
+	}
 	if version >= 2 {
 		channel.NameDigest = outbox.NameDigest(decodeValue[storedNameDigest](input))
 		use := decodeValue[storedChannelUse](input)
 		channel.IsPublic = use.IsPublic
-		channel.OutageBits = use.OutageBits
+		channel.SpentBits = use.SpentBits
 		channel.SubmittedAt = clock.Network(use.SubmittedAt)
 		channel.MinInterval = time.Duration(use.MinInterval)
 	}

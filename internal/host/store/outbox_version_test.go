@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"os"
 	"reflect"
 	"testing"
@@ -20,8 +21,8 @@ func newVersion1Snapshot(t *testing.T) outbox.Snapshot {
 	}
 	return outbox.Snapshot{
 		Channels: []outbox.Channel{
-			{Name: "open", Key: message.ChannelKey{1}, Tag: sent.Tag(), IsUnlimited: true, Last: sent.Reference(), Exposure: 2.5},
-			{Name: "exhausted", Last: message.Reference{Sequence: 32}},
+			{Name: "open", Key: message.ChannelKey{1}, Tag: sent.Tag(), IsUnlimited: true, Last: sent.Reference(), UnmeteredCount: 1},
+			{Name: "exhausted", Last: message.Reference{Sequence: 32}, UnmeteredCount: 32},
 		},
 		Records: []outbox.Record{
 			{Receipt: receipt, Message: sent, Sealed: outbox.SealedReceipt{Label: [16]byte{2}, Nonce: [12]byte{3}}},
@@ -35,7 +36,7 @@ func newVersion2Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot.Channels[1] = outbox.Channel{NameDigest: outbox.NameDigest{Salt: [16]byte{6}, Hash: [16]byte{7}}}
 	snapshot.Records[0].SubmittedAt, snapshot.CurrentUntil = 8, 9
 	open := &snapshot.Channels[0]
-	open.IsPublic, open.OutageBits, open.SubmittedAt, open.MinInterval = true, 3, 10, 11
+	open.IsPublic, open.SpentBits, open.SubmittedAt, open.MinInterval = true, 3, 10, 11
 	snapshot.Outages = []outbox.Outage{{From: 12, Until: 13}}
 	return snapshot
 }
@@ -100,9 +101,26 @@ func TestOutboxOfVersion6HasFixedBytes(t *testing.T) {
 	snapshot := newVersion5Snapshot(t)
 	snapshot.Epoch, snapshot.ScannedEnd, snapshot.ShortOutages = 24, 25, []outbox.Outage{{From: 26, Until: 27}}
 	snapshot.Channels[0].Listed = outbox.ChannelListing{Sequence: 28, Position: 29}
+	snapshot.Channels[0].UnmeteredCount = 0x4020
 	snapshot.Records[0].Search = outbox.Search{Result: outbox.SearchListed, Position: 30}
 	expected := requireOutboxFile(t, "testdata/outbox-version-6", snapshot)
 	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
+}
+
+func TestOutboxKeepsTheReplyReserve(t *testing.T) {
+	snapshot := newVersion5Snapshot(t)
+	snapshot.Channels[0].HasReplyReserve = true
+	decoded, _, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &snapshot, outboxNonces{}))
+	requireNoError(t, err)
+	requireEqual(t, "the channel", decoded.Channels[0], snapshot.Channels[0])
+}
+
+func TestExposureOfAnEarlierVersionCountsAsBroadcasts(t *testing.T) {
+	for exposure, expected := range map[float32]uint16{0: 2, 60: 2, 61: 3, 1e9: math.MaxUint16} {
+		encoded := appendValue(nil, storedChannel{LastSequence: 2})
+		encoded = appendList(appendValue(encoded[:len(encoded)-4], exposure), []byte("name"))
+		requireEqual(t, "UnmeteredCount", decodeChannel(&decoder{remaining: encoded}, 1).UnmeteredCount, expected)
+	}
 }
 
 func TestOutboxKeepsEachPendingFlag(t *testing.T) {

@@ -99,6 +99,8 @@ type broadcast struct {
 	refusal    Refusal
 	// isUnreachable: the submission is skipped because the driver got no connection to its sender.
 	isUnreachable bool
+	// isBudgetEnd is scenario.Plan.IsBudgetEnd.
+	isBudgetEnd bool
 	// storedAt is the time of the first receipt, and receipt its content.
 	submittedAt, storedAt, acceptedAt time.Duration
 	receipt                           identity
@@ -166,6 +168,7 @@ func (checker *Checker) RecordSkip(number int, requestedAt time.Duration) {
 func (checker *Checker) RecordRefusal(number int, at time.Duration, refusal Refusal) {
 	record := &checker.broadcasts[number]
 	record.outcome, record.refusal, record.rejectedAt = outcomeRefused, refusal, at
+	record.isBudgetEnd = record.isBudgetEnd || refusal == RefusalChannelExhausted && checker.plan.IsBudgetEnd(number, 0)
 }
 
 // RecordReceipt records a state that the sender reported. It ignores
@@ -181,6 +184,7 @@ func (checker *Checker) RecordReceipt(number int, at time.Duration, receipt outb
 		checker.numbers[receipt.ID] = number
 		checker.resolveMutex.Unlock()
 	}
+	record.isBudgetEnd = record.isBudgetEnd || receipt.Remaining == 0 && checker.plan.IsBudgetEnd(number, receipt.Sequence)
 	switch receipt.State {
 	case outbox.StateStoring:
 	case outbox.StatePending:

@@ -104,11 +104,19 @@ func (checker *Checker) checkOrder(report *Report, excesses excesses) {
 			}
 		}
 	}
-	storedByChannel := make([][]int, checker.plan.ChannelCount)
+	storedByChannel, hasEnded := make([][]int, checker.plan.ChannelCount), make([]bool, checker.plan.ChannelCount)
 	for number, planned := range checker.plan.Submissions {
 		record := &checker.broadcasts[number]
-		if planned.Channel == scenario.None || !record.isStored() {
+		if planned.Channel == scenario.None {
 			continue
+		}
+		hadEnded := hasEnded[planned.Channel]
+		if hasEnded[planned.Channel] = hadEnded || record.isBudgetEnd; !record.isStored() {
+			continue
+		}
+		hasSameTag := func(other int) bool { return checker.broadcasts[other].receipt.tag == record.receipt.tag }
+		if hadEnded && record.receipt.sequence == 1 && !slices.ContainsFunc(storedByChannel[planned.Channel], hasSameTag) { // The client has opened a new channel.
+			storedByChannel[planned.Channel], hasEnded[planned.Channel] = nil, record.isBudgetEnd
 		}
 		for _, other := range storedByChannel[planned.Channel] {
 			if !isNumberedInOrder(record, &checker.broadcasts[other]) && !checker.canBeForked(number, other, excesses) {

@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"slices"
 
 	"treecast/internal/format/roster"
 )
@@ -12,54 +13,56 @@ const (
 	dropTrialDivisor  = 100
 )
 
-// ChannelModel adds up the evidence against the sender of a slow channel on a timer: drops,
+// ChannelModel adds up the evidence against the sender of a channel on a timer: drops,
 // chains and uptime by exact likelihoods, and traces by sampling.
 type ChannelModel struct {
-	drops DropModel
-	// adaptiveDrops is nil without a merge.
-	adaptiveDrops *DropModel
-	// traced holds the share that traces alone name, by the channel's length.
-	traced     [roster.MaxAnonymousChannelLength + 1]Estimate
+	design  Design
+	attacks []DropModel
+	// traced holds the share that traces alone name, by the number of attempts sent. sampler extends it on demand.
+	traced     []Estimate
+	sampler    *ChannelSampler
 	trialCount int
 	seed       uint64
 }
 
-// NewChannelModel samples the traces of design, in as many attempts as drops can force.
+// NewChannelModel returns the model of design. It is not safe for concurrent use.
 func NewChannelModel(design Design, trialCount int, seed uint64) *ChannelModel {
-	channels := &ChannelModel{drops: NewDropModel(design), trialCount: trialCount, seed: seed}
-	if design.Parameters.MergeLayer != 0 {
-		channels.adaptiveDrops = new(newAdaptiveModel(design))
-	}
 	sampler := NewChannelSampler(design, Experiment{BehaviorRelay, 0, true, trialCount / traceTrialDivisor, seed})
-	countAttempts := func(length int) int {
-		return int(math.Round(float64(length) * channels.drops.ComputeMeanAttemptCount()))
-	}
-	for length := 1; length < len(channels.traced); length++ {
-		channels.traced[length] = sampler.AddBroadcasts(countAttempts(length) - countAttempts(length-1))
-	}
-	return channels
+	return &ChannelModel{design, listDropModels(design), []Estimate{{}}, sampler, trialCount, seed}
 }
 
-// EstimateNamedShare returns how often either kind of evidence names the sender of a channel of
-// length, under the stronger dropping policy.
-func (channels *ChannelModel) EstimateNamedShare(length int) Estimate {
-	trialCount := channels.trialCount / dropTrialDivisor
-	dropped := channels.drops.SampleNamedShare(length, true, trialCount, channels.seed)
-	if channels.adaptiveDrops != nil {
-		if adaptive := channels.adaptiveDrops.SampleNamedShare(length, true, trialCount, channels.seed); adaptive.Share > dropped.Share {
-			dropped = adaptive
+// estimateTraces covers a channel of length, with as many attempts as attack forces.
+func (channels *ChannelModel) estimateTraces(attack DropModel, length int) Estimate {
+	attemptCount := int(math.Round(float64(length) * attack.ComputeMeanAttemptCount() * channels.design.Parameters.GetSentShare()))
+	for len(channels.traced) <= attemptCount {
+		channels.traced = append(channels.traced, channels.sampler.AddBroadcasts(1))
+	}
+	return channels.traced[attemptCount]
+}
+
+// EstimateNamedShare returns how often either kind of evidence names the sender of a channel of length, under
+// the strongest dropping policy, if uptime leaves onlineShare of the honest peers as suspects.
+func (channels *ChannelModel) EstimateNamedShare(length int, onlineShare float64) (highest Estimate) {
+	for _, attack := range channels.attacks {
+		dropped := attack.SampleNamedShare(length, onlineShare, channels.trialCount/dropTrialDivisor, channels.seed)
+		if named := combineEstimates(dropped, channels.estimateTraces(attack, length)); named.Share > highest.Share {
+			highest = named
 		}
 	}
-	return combineEstimates(dropped, channels.traced[length])
+	return highest
+}
+
+// EstimateSlowShare is EstimateNamedShare for a channel so slow that other peers are offline for each broadcast.
+func (channels *ChannelModel) EstimateSlowShare(length int) Estimate {
+	return channels.EstimateNamedShare(length, math.Pow(channels.design.Network.getOnlineShare(), float64(length)))
 }
 
 // ComputeLeak returns the counterpart of roster.Parameters.ComputeLeak.
 func (channels *ChannelModel) ComputeLeak() roster.Leak {
-	network := channels.drops.network
+	drops := slices.MaxFunc(channels.attacks, compareBits)
 	return roster.Leak{
-		DropBits:     channels.drops.ComputeDropBits(),
-		ThinningBits: channels.drops.ComputeThinningBits(),
-		UptimeBits:   math.Log2((1 - network.AdversaryShare) / network.getHonestShare()),
-		TraceShare:   channels.traced[roster.MaxAnonymousChannelLength].Share / roster.MaxAnonymousChannelLength,
+		DropBits:     drops.ComputeDropBits(),
+		ThinningBits: drops.ComputeThinningBits(),
+		TraceShare:   channels.estimateTraces(drops, RankingChannelLength).Share / RankingChannelLength,
 	}
 }

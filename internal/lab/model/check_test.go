@@ -26,7 +26,7 @@ func TestCheckAnonymityAcceptsDefaultsAndNamesEachFlaw(t *testing.T) {
 		{"leak budget permits", func(p *parameters) { p.MergeLayer = 4 }},
 		{"leak budget permits", func(p *parameters) { p.MergeLayer = 9 }},
 		{"leak budget permits", func(p *parameters) { p.MergeWindow = 4 }},
-		{"leak budget permits", func(p *parameters) { p.Fanout, p.MergeLayer, p.MinCopyCount = newStemFanout(1, 10, 10), 8, 5 }},
+		{"leak budget permits", func(p *parameters) { p.Fanout, p.MergeWindow, p.MinCopyCount = newStemFanout(1, 10, 10), 10, 5 }},
 		{"leak budget permits", func(p *parameters) { p.ThinningLayer = 2 }},
 		{"leak budget permits", func(p *parameters) { p.BatchSize = 4 }},
 		{"merge_layer is 10", func(p *parameters) { p.MergeLayer = 10 }},

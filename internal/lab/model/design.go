@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
 )
 
 // Network describes the peers and their traffic. Adversarial peers are always
@@ -53,6 +54,11 @@ func (network Network) Validate() error {
 // getHonestShare returns the share of peers that are honest and online.
 func (network Network) getHonestShare() float64 {
 	return 1 - network.AdversaryShare - network.OfflineShare
+}
+
+// getOnlineShare returns the share of the honest peers that are online.
+func (network Network) getOnlineShare() float64 {
+	return network.getHonestShare() / (1 - network.AdversaryShare)
 }
 
 // getRelayShare returns the share of all peers that can relay.
@@ -120,6 +126,22 @@ func (design Design) computeWindowSuccess(adversaryDrops bool) (success float64)
 	minCount, maxCount := parameters.GetMinCopyCount(), parameters.GetMaxCopyCount()
 	for count := minCount; count <= maxCount; count++ {
 		success += tailSuccess * computeAtLeastOne(stemSuccess, count*parameters.Fanout[0]) / float64(maxCount-minCount+1)
+	}
+	return success
+}
+
+// computeCovertSuccess is computeWindowSuccess against colluders that drop delayed copies and
+// cells of which several copies merge, and withhold the releases that they can read.
+func (design Design) computeCovertSuccess() (success float64) {
+	parameters, hopSuccess, colluderShare := design.Parameters, design.Network.getHopSuccess(false), design.Network.getRelayShares().adversarial
+	delayedShare := 1 - 1/float64(parameters.MergeWindow)
+	stemSuccess := math.Pow(hopSuccess, float64(parameters.MergeLayer-1)) * (1 - delayedShare*computeAtLeastOne(colluderShare, 2))
+	tailSuccess := hopSuccess * parameters.Fanout[parameters.MergeLayer:].PathProbability(hopSuccess) * (1 - parameters.Fanout.ComputeWithheldShare(colluderShare))
+	minCount, maxCount := parameters.GetMinCopyCount(), parameters.GetMaxCopyCount()
+	for count := minCount; count <= maxCount; count++ {
+		copyCount := count * parameters.Fanout[0]
+		mergeSuccess := (1-colluderShare)*computeAtLeastOne(stemSuccess, copyCount) + colluderShare*shape.ComputeBinomial(copyCount, 1, stemSuccess)
+		success += tailSuccess * mergeSuccess / float64(maxCount-minCount+1)
 	}
 	return success
 }

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -77,20 +78,53 @@ func attackSuspects(suspects []explicitSuspect, policy FirstHopPolicy, random *r
 	}
 }
 
-func TestSparingAndAdaptingEachNameMoreSendersOfTooLongAChannel(t *testing.T) {
-	const length = 22
-	design := newPromisedDesign(roster.NewDefaultParameters(50_000), 50_000)
-	dropsEverything := findStrongestModel(design, FirstHopPolicy{SelectionCellCount: design.countWindowCells(1)})
-	var previous Estimate
-	for _, attack := range []DropModel{dropsEverything, NewDropModel(design), newAdaptiveModel(design)} {
-		estimate := attack.SampleNamedShare(length, true, 2000, 1)
-		if t.Logf("%+v names %.4f", attack.Policy, estimate); estimate.Share-estimate.Margin <= previous.Share+previous.Margin {
-			t.Errorf("expected significantly more than %.4f", previous)
-		}
-		previous = estimate
+func TestSparingNamesMoreSendersThanDroppingEverything(t *testing.T) {
+	design := newPromisedDesign(roster.NewDefaultParameters(1000), 1000)
+	design.Parameters.WindowSkipPercent = 0
+	dropsEverything := findStrongestModel(design, laterPolicies, FirstHopPolicy{SelectionCellCount: design.countWindowCells(1)})
+	plain, sparing := dropsEverything.SampleNamedShare(20, 1, 2000, 1), NewDropModel(design).SampleNamedShare(20, 1, 2000, 1)
+	if sparing.Share-sparing.Margin <= max(plain.Share+plain.Margin, roster.MaxNamedShare) {
+		t.Errorf("sparing names %.4f; expected more than %.4f, and than the promise", sparing, plain)
 	}
-	if previous.Share+previous.Margin <= roster.MaxNamedShare {
-		t.Error("expected the adaptive attack to break the promise")
+}
+
+// A total that drifts from 1 was once taken for a gain of the adaptive policy.
+func TestPosteriorSumsToOneUnderEveryPolicy(t *testing.T) {
+	for _, attack := range listDropModels(newPromisedDesign(roster.NewDefaultParameters(1000), 1000)) {
+		scores, random, total := newScoreDistribution(1), rand.New(rand.NewPCG(1, 2)), 0.0
+		for range 45 {
+			attack.sampleBroadcast(scores, random)
+		}
+		for index, share := range scores.shares {
+			total += share * likelihoodRatios[index]
+		}
+		checkClose(t, fmt.Sprintf("posterior under %+v", attack.Policy), total, 1, 1e-3)
+	}
+}
+
+// The lengths are those that a node's account pays for, by the pace and by the share of relays that a corrupt monitor leaves out.
+func TestChannelBudgetKeepsThePromiseAtEveryPaceAndOverSmallPools(t *testing.T) {
+	for _, peerCount := range []int{1000, 50_000} {
+		for _, leftOutShare := range []float64{0, 0.1, 0.2, 0.35} {
+			t.Run(fmt.Sprint(peerCount, " peers without ", leftOutShare), func(t *testing.T) {
+				t.Parallel()
+				design := newPromisedDesign(roster.NewDefaultParameters(peerCount), peerCount)
+				design.Network.OfflineShare, design.Network.ExcludedShare = leftOutShare, 1
+				budget, channels := design.Parameters.NewChannelBudget(peerCount, 1), NewChannelModel(design, 40_000, 1)
+				cost := budget.GetCost(1 - leftOutShare)
+				for _, attack := range channels.attacks {
+					for _, uptimeBits := range []float64{0, roster.SlowUptimeBits / 3, roster.SlowUptimeBits, 3 * roster.SlowUptimeBits} {
+						bits := cost.FirstBits + (attack.ComputeMeanAttemptCount()-1)*cost.RetryBits + uptimeBits
+						length := min(1+int((budget.Bits-roster.SlowUptimeBits-cost.MeanBits)/bits), int(budget.MaxLength))
+						onlineShare := math.Exp2(-roster.SlowUptimeBits - float64(length-1)*uptimeBits)
+						named := combineEstimates(attack.SampleNamedShare(length, onlineShare, 300, 1), channels.estimateTraces(attack, length))
+						if t.Logf("%.2f bits of uptime: %d broadcasts, %.4f", uptimeBits, length, named); named.Share-named.Margin > roster.MaxNamedShare {
+							t.Errorf("%+v breaks the promise", attack.Policy)
+						}
+					}
+				}
+			})
+		}
 	}
 }
 
@@ -99,8 +133,10 @@ func TestDefaultsKeepThePromiseByTheUpperEndOfTheInterval(t *testing.T) {
 		t.Run(fmt.Sprint(peerCount, " peers"), func(t *testing.T) {
 			t.Parallel()
 			design := newPromisedDesign(roster.NewDefaultParameters(peerCount), peerCount)
+			budget, channels := design.Parameters.NewChannelBudget(peerCount, 1), NewChannelModel(design, 200_000, 1)
 			for name, estimate := range map[string]Estimate{
-				"full channels": NewChannelModel(design, 200_000, 1).EstimateNamedShare(int(design.Parameters.MaxChannelLength)),
+				"conversations": channels.EstimateNamedShare(int(budget.MaxLength), roster.ConversationShare),
+				"slow channels": channels.EstimateSlowShare(int(budget.GetSlowLength())),
 				"retried tips":  estimateExposure(design, false),
 			} {
 				if t.Logf("%s: %.4f", name, estimate); estimate.Share+estimate.Margin > roster.MaxNamedShare {

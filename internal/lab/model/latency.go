@@ -40,8 +40,8 @@ func groupSenders(network Network) []senderGroup {
 // tree and gossip.
 type latencyModel struct {
 	success      float64
-	burstSize    int
-	burstRounds  int // Interval between the starts of two bursts.
+	getBurstSize func(failedBurstCount int) int
+	pauseRounds  int // Between the last attempt of a burst and the first of the next.
 	roundSeconds float64
 	fixedSeconds float64
 	// serviceSeconds is the mean time for which one broadcast occupies its sender.
@@ -58,32 +58,41 @@ const (
 	TrafficChannel
 	// TrafficQuiet is a one-shot broadcast in a quiet network.
 	TrafficQuiet
+	// TrafficConversation is a channel's broadcast from an idle sender. Its adversary drops only what the monitor cannot see.
+	TrafficConversation
 )
 
 func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latencyModel {
-	if adversaryDrops {
+	if adversaryDrops && traffic != TrafficConversation {
 		design = design.settle()
 	}
 	parameters := design.Parameters
+	burstSize := design.ComputeBurstSize(adversaryDrops)
 	model := latencyModel{
 		success:      design.ComputeSuccess(adversaryDrops),
-		burstSize:    design.ComputeBurstSize(adversaryDrops),
+		getBurstSize: func(int) int { return burstSize },
 		roundSeconds: roster.ToDuration(parameters.RoundMs).Seconds(),
 	}
 	if traffic == TrafficQuiet {
 		model.roundSeconds *= float64(parameters.GetQuietStride())
+	}
+	if traffic == TrafficQuiet || traffic == TrafficConversation {
 		design.Network.BroadcastRate = 0
 	}
 	releaseSeconds := schedule.NewTimetable(parameters).TreeDuration().Seconds()
 	treeCount := design.computeMeanAttemptCount(adversaryDrops)
-	if traffic == TrafficChannel && parameters.MergeLayer != 0 {
-		model.success, model.burstSize = design.computeWindowSuccess(adversaryDrops), 1
+	if (traffic == TrafficChannel || traffic == TrafficConversation) && parameters.MergeLayer != 0 {
+		model.success, model.getBurstSize = design.computeWindowSuccess(adversaryDrops), parameters.CountChannelWindows
+		if traffic == TrafficConversation && adversaryDrops {
+			model.success = design.computeCovertSuccess()
+		}
+		model.success *= parameters.GetSentShare()
 		releaseSeconds += float64(parameters.MergeWindow-1) * model.roundSeconds
 		treeCount = parameters.GetMergedShare() * float64(parameters.MergeWindow) / model.success
 	}
 	retrySeconds := releaseSeconds + roster.ToDuration(parameters.RetryDelayMs).Seconds()
 	// A decision that falls on the start of a round is assumed to miss that round.
-	model.burstRounds = model.burstSize + int(retrySeconds/model.roundSeconds+1e-9)
+	model.pauseRounds = int(retrySeconds/model.roundSeconds + 1e-9)
 	model.fixedSeconds = releaseSeconds + design.Network.GossipSeconds
 	model.serviceSeconds = model.roundSeconds * treeCount / float64(parameters.TreesPerRound)
 	model.senders = groupSenders(design.Network)
@@ -93,14 +102,16 @@ func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latenc
 // computeTail returns the share of broadcasts that take longer than seconds.
 func (model latencyModel) computeTail(seconds float64) float64 {
 	tail, allFailed := 0.0, 1.0
-	for attempt := 0; ; attempt++ {
-		round := attempt/model.burstSize*model.burstRounds + attempt%model.burstSize
-		slackSeconds := seconds - model.fixedSeconds - float64(round)*model.roundSeconds
-		if slackSeconds <= 0 {
-			return tail + allFailed
+	for failedBurstCount, round := 0, 0; ; failedBurstCount, round = failedBurstCount+1, round+model.pauseRounds {
+		for range model.getBurstSize(failedBurstCount) {
+			slackSeconds := seconds - model.fixedSeconds - float64(round)*model.roundSeconds
+			if slackSeconds <= 0 {
+				return tail + allFailed
+			}
+			tail += allFailed * model.success * model.computeWaitTail(slackSeconds)
+			allFailed *= 1 - model.success
+			round++
 		}
-		tail += allFailed * model.success * model.computeWaitTail(slackSeconds)
-		allFailed *= 1 - model.success
 	}
 }
 

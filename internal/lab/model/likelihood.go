@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 )
 
@@ -49,27 +50,49 @@ type DropModel struct {
 	network Network
 	// outcomes decide whether another attempt follows, and links is what colluders see besides.
 	outcomes, links, chains source
+	// parameters are zero without a merge. All windows of a burst count as visible, although gossip shows only one release.
+	parameters roster.Parameters
 }
 
-// This LeadingShare and this part of a window named most senders (journal/first-hop-attacks.md).
+// The adaptive policy selects its leading suspects by adaptiveSelectionShare of a window, and the others by half of that.
+// No searched one names more senders than sparing alone (journal/first-hop-attacks.md).
 const (
 	adaptiveLeadingShare   = 0.5
-	adaptiveSelectionShare = 0.8
+	adaptiveSelectionShare = 0.5
 )
 
 // selectionShares are the searched sizes of a selection, as parts of a window.
 var selectionShares = []float64{0.2, 0.3, 0.4, 0.6, 1}
 
+// laterPolicies are those of the layers between the first hop and the merge relay.
+var laterPolicies = []DropPolicy{{}, {DropsDelayed: true}, {DropsDelayed: true, DropsAtParents: true}}
+
 // NewDropModel returns the model for the policy that reveals the most bits.
 func NewDropModel(design Design) DropModel {
+	return slices.MaxFunc(listDropModels(design), compareBits)
+}
+
+func compareBits(a, b DropModel) int {
+	return cmp.Compare(a.ComputeDropBits()+a.ComputeThinningBits(), b.ComputeDropBits()+b.ComputeThinningBits())
+}
+
+// listDropModels returns the strongest model for each of laterPolicies, and then the adaptive one. One with
+// fewer bits can name more senders, because it forces more attempts, each of which can be traced.
+func listDropModels(design Design) (models []DropModel) {
 	if design.Parameters.MergeLayer == 0 {
-		return newCountModel(design, design.ComputeBurstSize(false))
+		return []DropModel{newCountModel(design, design.ComputeBurstSize(false))}
 	}
-	var policies []FirstHopPolicy
+	var sparing []FirstHopPolicy
 	for _, share := range selectionShares {
-		policies = append(policies, FirstHopPolicy{SelectionCellCount: design.countWindowCells(share)})
+		sparing = append(sparing, FirstHopPolicy{SelectionCellCount: design.countWindowCells(share)})
 	}
-	return findStrongestModel(design, policies...)
+	for index := range laterPolicies {
+		models = append(models, findStrongestModel(design, laterPolicies[index:index+1], sparing...))
+	}
+	return append(models, findStrongestModel(design, laterPolicies, FirstHopPolicy{
+		SelectionCellCount: design.countWindowCells(adaptiveSelectionShare / 2),
+		LeadingShare:       adaptiveLeadingShare, LeadingCellCount: design.countWindowCells(adaptiveSelectionShare),
+	}))
 }
 
 // countWindowCells returns the root cells in share of a window.
@@ -77,30 +100,20 @@ func (design Design) countWindowCells(share float64) int {
 	return int(math.Round(share * float64(int(design.Parameters.MergeWindow)*design.Parameters.Fanout[0])))
 }
 
-// newAdaptiveModel returns the model for first hops that attack only the likeliest suspects. They
-// learn fewer bits on average, and can still name more senders. design must have a merge.
-func newAdaptiveModel(design Design) DropModel {
-	return findStrongestModel(design, FirstHopPolicy{
-		LeadingShare: adaptiveLeadingShare, LeadingCellCount: design.countWindowCells(adaptiveSelectionShare),
-	})
-}
-
-// findStrongestModel combines each of firstHopPolicies with the policies of the later layers.
-func findStrongestModel(design Design, firstHopPolicies ...FirstHopPolicy) DropModel {
+// findStrongestModel combines each of firstHopPolicies with each of policies.
+func findStrongestModel(design Design, policies []DropPolicy, firstHopPolicies ...FirstHopPolicy) DropModel {
 	var models []DropModel
 	maxCount, chains := design.Parameters.GetMaxCopyCount()*design.Parameters.Fanout[0], listChains(design)
-	for _, policy := range []DropPolicy{{}, {DropsDelayed: true}, {DropsDelayed: true, DropsAtParents: true}} {
+	for _, policy := range policies {
 		for _, policy.FirstHops = range firstHopPolicies {
 			links := source{newWindow(design, policy).listLinkedObservations(), 1}
 			for policy.MergeThreshold = -maxCount; policy.MergeThreshold < maxCount; policy.MergeThreshold++ {
 				outcomes := source{newWindow(design, policy).listOutcomes(), 1}
-				models = append(models, DropModel{policy, design.Network, outcomes, links, chains})
+				models = append(models, DropModel{policy, design.Network, outcomes, links, chains, design.Parameters})
 			}
 		}
 	}
-	return slices.MaxFunc(models, func(a, b DropModel) int {
-		return cmp.Compare(a.ComputeDropBits(), b.ComputeDropBits())
-	})
+	return slices.MaxFunc(models, compareBits)
 }
 
 // newCountModel covers trees without a merge. Gossip shows how many root copies the first release
@@ -159,27 +172,19 @@ func listChains(design Design) source {
 	return source{[]observation{newCertainObservation(classes...)}, int(drawCount)}
 }
 
-// computeWithheldShare returns the share of releases that colluders can read and then suppress. Either
-// all leaves collude, or a path of colluders opens one branch, and they can block all the others.
-func computeWithheldShare(fanout shape.Fanout, colluderShare float64) float64 {
-	layer := 1 + slices.IndexFunc(fanout[1:], func(childCount int) bool { return childCount > 1 })
-	if layer == 0 {
-		return colluderShare
-	}
-	branch, branchCount := slices.Concat(shape.Fanout{1}, fanout[layer+1:]), float64(fanout[layer])
-	openedShare, blockedShare := branch.PathProbability(colluderShare), 1-branch.PathProbability(1-colluderShare)
-	unopenedLeavesShare := max(math.Pow(colluderShare, float64(branch.Width(branch.LayerCount())))-openedShare, 0)
-	return math.Pow(unopenedLeavesShare, branchCount) + colluderShare*computeAtLeastOne(openedShare, fanout[layer]) +
-		(1-colluderShare)*(math.Pow(blockedShare, branchCount)-math.Pow(max(blockedShare-openedShare, 0), branchCount))
-}
-
 // ComputeMeanAttemptCount returns the attempts that the policy forces for one broadcast.
 func (model DropModel) ComputeMeanAttemptCount() float64 {
 	finalShare := 1.0
 	for _, seen := range model.outcomes.observations {
 		finalShare -= seen.probability * seen.retryShare
 	}
-	return 1 / max(finalShare, 1.0/maxBurstCount)
+	attemptCount, reachedShare := 0.0, 1.0
+	for burstCount := 0; burstCount < maxBurstCount && reachedShare > 1e-9; burstCount++ {
+		burstSize := float64(model.parameters.CountChannelWindows(burstCount))
+		attemptCount += reachedShare * burstSize
+		reachedShare *= math.Pow(1-finalShare, burstSize)
+	}
+	return attemptCount
 }
 
 // ComputeDropBits returns the evidence per broadcast from drops and the failures that they cause.
@@ -192,29 +197,30 @@ func (model DropModel) ComputeThinningBits() float64 {
 	return model.ComputeMeanAttemptCount() * model.chains.computeBits()
 }
 
-// SampleNamedShare returns how often the likeliest suspect is the sender of a channel of length.
-// If isSlow, the offline peers are drawn anew for each broadcast. Only the observations are
+// SampleNamedShare returns how often the likeliest suspect is the sender of a channel of length, if uptime
+// leaves onlineShare of the honest peers as suspects. Only the observations are
 // sampled: given those, the distribution of every suspect's score is computed.
-func (model DropModel) SampleNamedShare(length int, isSlow bool, trialCount int, seed uint64) Estimate {
+func (model DropModel) SampleNamedShare(length int, onlineShare float64, trialCount int, seed uint64) Estimate {
 	network, random := model.network, rand.New(rand.NewPCG(seed, 0))
-	honestCount := float64(network.PeerCount) * (1 - network.AdversaryShare)
-	onlineShare := network.getHonestShare() / (1 - network.AdversaryShare)
-	if isSlow {
-		onlineShare = math.Pow(onlineShare, float64(length))
-	}
 	var shares mean
 	for range trialCount {
 		scores := newScoreDistribution(onlineShare)
-		remainingCount := length
-		for attemptCount := 0; remainingCount > 0 && attemptCount < length*maxBurstCount; attemptCount++ {
+		for range length {
+			model.sampleBroadcast(scores, random)
+		}
+		shares.add(scores.computeNamedProbability(float64(network.PeerCount) * (1 - network.AdversaryShare)))
+	}
+	return shares.getEstimate()
+}
+
+// sampleBroadcast adds the observations of whole bursts to scores, until one of them is released.
+func (model DropModel) sampleBroadcast(scores *scoreDistribution, random *rand.Rand) {
+	for burstCount, isReleased := 0, false; !isReleased && burstCount < maxBurstCount; burstCount++ {
+		for range model.parameters.CountChannelWindows(burstCount) {
 			outcomes := model.outcomes.drawObservations(random)
 			scores.addAttempt(model.Policy.FirstHops.LeadingShare, slices.Concat(outcomes, model.links.drawObservations(random)))
 			scores.addAttempt(0, model.chains.drawObservations(random))
-			if len(outcomes) == 0 || random.Float64() >= outcomes[0].retryShare {
-				remainingCount--
-			}
+			isReleased = len(outcomes) == 0 || random.Float64() >= outcomes[0].retryShare || isReleased
 		}
-		shares.add(scores.computeNamedProbability(honestCount))
 	}
-	return shares.getEstimate()
 }

@@ -19,6 +19,9 @@ func TestLeakBudgetIsNotBelowTheExactModel(t *testing.T) {
 	type parameters = roster.Parameters
 	for name, edit := range map[string]func(*parameters){
 		"default":             func(*parameters) {},
+		"third release":       func(p *parameters) { p.Fanout, p.MergeWindow, p.WindowSkipPercent = newStemFanout(1, 10, 3), 10, 0 },
+		"no skips":            func(p *parameters) { p.WindowSkipPercent = 0 },
+		"many skips":          func(p *parameters) { p.WindowSkipPercent = 25 },
 		"early merge":         func(p *parameters) { p.MergeLayer = 7 },
 		"late merge":          func(p *parameters) { p.MergeLayer = 9 },
 		"11 layers":           func(p *parameters) { p.Fanout = newStemFanout(1, 11, 3) },
@@ -27,7 +30,7 @@ func TestLeakBudgetIsNotBelowTheExactModel(t *testing.T) {
 		"one leaf":            func(p *parameters) { p.Fanout = newStemFanout(1, 10, 1) },
 		"long window":         func(p *parameters) { p.MergeWindow = 20 },
 		"few copies":          func(p *parameters) { p.MinCopyCount = 1 },
-		"many copies":         func(p *parameters) { p.Fanout, p.MinCopyCount = newStemFanout(1, 10, 10), 5 },
+		"many copies":         func(p *parameters) { p.Fanout, p.MergeWindow, p.MinCopyCount = newStemFanout(1, 10, 10), 10, 5 },
 		"early thinning":      func(p *parameters) { p.ThinningLayer = 2 },
 		"small batch":         func(p *parameters) { p.BatchSize = 5 },
 		"large batch":         func(p *parameters) { p.BatchSize = 64 },
@@ -48,7 +51,7 @@ func TestLeakBudgetIsNotBelowTheExactModel(t *testing.T) {
 				design.Network.NatShare = size.natShare
 				relayCount := int(design.Network.getRelayShare() * float64(size.peerCount))
 				length := int(design.Parameters.ComputeChannelLimit(size.peerCount, relayCount))
-				exact := NewChannelModel(design, 10_000, 1).EstimateNamedShare(length)
+				exact := NewChannelModel(design, 10_000, 1).EstimateNamedShare(length, roster.ConversationShare)
 				t.Logf("the limit is %d, where the exact model names %.4f", length, exact)
 				if exact.Share-exact.Margin > roster.MaxNamedShare {
 					t.Error("expected at most the promised share")
@@ -125,5 +128,5 @@ func TestNamedProbabilityMatchesExplicitSuspects(t *testing.T) {
 
 func TestUptimeAloneLeavesABlindGuessAmongTheRest(t *testing.T) {
 	drops := DropModel{network: newPromisedDesign(roster.Parameters{}, 50_000).Network}
-	checkClose(t, "suspects", 1/drops.SampleNamedShare(32, true, 1, 1).Share, 40_000*math.Pow(7.0/8, 32), 1)
+	checkClose(t, "suspects", 1/drops.SampleNamedShare(32, math.Pow(drops.network.getOnlineShare(), 32), 1, 1).Share, 40_000*math.Pow(7.0/8, 32), 1)
 }

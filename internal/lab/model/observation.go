@@ -24,6 +24,14 @@ func (seen observation) scale(probability, retryShare float64) observation {
 	return seen
 }
 
+// computeMeanRatio returns the mean likelihood ratio of the suspects in group.
+func (seen observation) computeMeanRatio(group tier) (ratio float64) {
+	for _, class := range seen.classes[group] {
+		ratio += class.share * class.likelihoodRatio / seen.posteriorShares[group]
+	}
+	return ratio
+}
+
 // dilute returns the observation if it belongs to the broadcast only once in candidateCount times.
 func (seen observation) dilute(candidateCount float64) observation {
 	seen.probability *= candidateCount

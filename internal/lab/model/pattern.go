@@ -9,7 +9,7 @@ func estimatePatternShare(design Design, treeCount int, seed uint64) Estimate {
 	counts := newCountModel(design, treeCount)
 	counts.chains = source{}
 	counts.outcomes.observations[0].retryShare = 0 // treeCount includes the retries
-	return counts.SampleNamedShare(1, false, patternTrialCount, seed)
+	return counts.SampleNamedShare(1, design.Network.getOnlineShare(), patternTrialCount, seed)
 }
 
 // addPatternShare adds to traced what the arrivals reveal of a one-shot broadcast whose first

@@ -83,13 +83,13 @@ type Candidate struct {
 	// NamedRetried is the exposure when the first 1, 2 and 3 bursts are retried, by traces and by
 	// the pattern of arrivals.
 	NamedRetried [3]Estimate `json:"named_retried"`
-	// NamedChannel is the exposure of a slow channel of RankingChannelLength broadcasts.
+	// NamedChannel is the exposure of a conversation of RankingChannelLength broadcasts.
 	NamedChannel Estimate `json:"named_channel_of_32"`
 	// Leak holds the terms of the leak budget, by exact likelihoods and sampled traces.
 	Leak roster.Leak `json:"leak"`
 	// DirectoryBits is what a corrupt directory adds per broadcast. The outbox charges it as it happens.
 	DirectoryBits float64 `json:"directory_bits"`
-	// MaxChannelLength is the longest slow channel within Request.MaxLinkedNamedShare that an operator may set.
+	// MaxChannelLength is the longest conversation within Request.MaxLinkedNamedShare that an operator may set.
 	MaxChannelLength int `json:"max_channel_length"`
 	// MeetsLimits reports whether one-shot and retried exposure are within limits.
 	MeetsLimits bool `json:"meets_limits"`
@@ -212,11 +212,11 @@ func (request Request) evaluateDesign(selected screening) Candidate {
 
 func (request Request) evaluateChannels(design Design, candidate *Candidate) {
 	network, channels := design.Network, NewChannelModel(design, request.TrialCount, request.Seed)
-	candidate.NamedChannel, candidate.Leak = channels.EstimateNamedShare(RankingChannelLength), channels.ComputeLeak()
+	candidate.NamedChannel, candidate.Leak = channels.EstimateNamedShare(RankingChannelLength, roster.ConversationShare), channels.ComputeLeak()
 	relayCount := int(network.getRelayShare() * float64(network.PeerCount))
 	limit := design.Parameters.ComputeChannelLimit(network.PeerCount, relayCount)
 	candidate.MaxChannelLength = searchFirst(0, int(limit), func(length int) bool {
-		return channels.EstimateNamedShare(length+1).Share > request.MaxLinkedNamedShare
+		return channels.EstimateNamedShare(length+1, roster.ConversationShare).Share > request.MaxLinkedNamedShare
 	})
 	candidate.Parameters.MaxChannelLength = uint32(max(candidate.MaxChannelLength, 1))
 	design.Network.OfflineShare = max(network.OfflineShare, min(corruptExcludedShare, 0.9-network.AdversaryShare))

@@ -33,6 +33,7 @@ func TestSaturatedSendersCountAsLate(t *testing.T) {
 func TestWindowAndQuietPaceAddTheirRounds(t *testing.T) {
 	design := newPromisedDesign(roster.NewDefaultParameters(50_000), 50_000)
 	design.Network.BroadcastRate, design.Network.HopLoss, design.Network.ExcludedShare = 0, 0, 1
+	design.Parameters.WindowSkipPercent = 0
 	parameters := design.Parameters
 	roundSeconds := roster.ToDuration(parameters.RoundMs).Seconds()
 	median := design.ComputeLatencyQuantile(0.5, TrafficOneShot, false)
@@ -133,7 +134,7 @@ func TestWithheldShareMatchesEveryAssignmentOfColluders(t *testing.T) {
 			}
 		}
 		fanout := shape.Fanout{1, branchCount, 1, 1}[:1+tailLength]
-		checkClose(t, "withheld share of "+fanout.String(), computeWithheldShare(fanout, colluderShare), expected, 1e-9)
+		checkClose(t, "withheld share of "+fanout.String(), fanout.ComputeWithheldShare(colluderShare), expected, 1e-9)
 	}
 }
 
@@ -171,7 +172,7 @@ func TestSearchPlanRejectsInvalidRequests(t *testing.T) {
 		"adversary plus offline is 1.1": func(request *Request) { request.Network.OfflineShare = 0.9 },
 		"a burst size is 0":             func(request *Request) { request.BurstSizes = []int{0} },
 		"at least one of each":          func(request *Request) { request.BatchSizes = nil },
-		"channel-length is 33":          func(request *Request) { request.ChannelLength = 33 },
+		"channel-length is 65":          func(request *Request) { request.ChannelLength = 65 },
 		"below each first hop":          func(request *Request) { request.Fanouts = []shape.Fanout{{2, 30, 30}} },
 	} {
 		request := newTestRequest()

@@ -25,6 +25,8 @@ type Request struct {
 	// everything, and MaxChannelP90Seconds the p90 of a channel's.
 	MaxP99Seconds        float64 `json:"p99_s"`
 	MaxChannelP90Seconds float64 `json:"channel_p90_s"`
+	// MaxConversationP99Seconds limits the p99 of TrafficConversation, or is 0 for no limit.
+	MaxConversationP99Seconds float64 `json:"conversation_p99_s"`
 	// MaxUnfilteredP99Seconds is MaxP99Seconds for pools that leave out nobody, or 0 for no limit.
 	MaxUnfilteredP99Seconds float64 `json:"p99_unfiltered_s"`
 	// ChannelLength is the length whose exposure the plan minimizes.
@@ -62,6 +64,7 @@ func (request Request) validate() error {
 		{"uplink-mbps", request.UplinkMbps, 1, 100_000},
 		{"p99-s", request.MaxP99Seconds, 1, MaxLatencySeconds},
 		{"channel-p90-s", request.MaxChannelP90Seconds, 1, MaxLatencySeconds},
+		{"conversation-p99-s", request.MaxConversationP99Seconds, 0, MaxLatencySeconds},
 		{"p99-unfiltered-s", request.MaxUnfilteredP99Seconds, 0, MaxLatencySeconds},
 		{"channel-length", float64(request.ChannelLength), 1, roster.MaxAnonymousChannelLength},
 		{"named", request.MaxNamedShare, 0, 1},
@@ -101,6 +104,11 @@ var constraints = []constraint{
 	{"channel-p90-s", func(request *Request) *float64 { return &request.MaxChannelP90Seconds },
 		func(request Request, design Design) bool {
 			return newLatencyModel(design, TrafficChannel, true).computeTail(request.MaxChannelP90Seconds) <= 0.1
+		}},
+	{"conversation-p99-s", func(request *Request) *float64 { return &request.MaxConversationP99Seconds },
+		func(request Request, design Design) bool {
+			return request.MaxConversationP99Seconds == 0 || design.Parameters.MergeLayer == 0 ||
+				newLatencyModel(design, TrafficConversation, true).computeTail(request.MaxConversationP99Seconds) <= 0.01
 		}},
 	{"p99-unfiltered-s", func(request *Request) *float64 { return &request.MaxUnfilteredP99Seconds },
 		func(request Request, design Design) bool {

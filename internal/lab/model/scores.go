@@ -17,10 +17,12 @@ type scoreDistribution struct {
 	shares [scoreCount]float64
 	// eligibleShare is the share that uptime has not ruled out.
 	eligibleShare float64
+	// weight is the probability of the observations, divided by that of drawing them independently.
+	weight float64
 }
 
 func newScoreDistribution(eligibleShare float64) *scoreDistribution {
-	distribution := &scoreDistribution{eligibleShare: eligibleShare}
+	distribution := &scoreDistribution{eligibleShare: eligibleShare, weight: 1}
 	distribution.shares[int(-minScore/scoreStep)] = 1
 	return distribution
 }
@@ -28,7 +30,7 @@ func newScoreDistribution(eligibleShare float64) *scoreDistribution {
 // takeLeading removes and returns the suspects with the highest scores that have posteriorShare together.
 func (distribution *scoreDistribution) takeLeading(posteriorShare float64) (leading scoreDistribution) {
 	for index := scoreCount - 1; index >= 0 && posteriorShare > 0; index-- {
-		ratio := getLikelihoodRatio(index)
+		ratio := likelihoodRatios[index]
 		leading.shares[index] = min(distribution.shares[index], posteriorShare/ratio)
 		posteriorShare -= distribution.shares[index] * ratio
 		distribution.shares[index] -= leading.shares[index]
@@ -36,9 +38,13 @@ func (distribution *scoreDistribution) takeLeading(posteriorShare float64) (lead
 	return leading
 }
 
-func getLikelihoodRatio(scoreIndex int) float64 {
-	return math.Exp(minScore + float64(scoreIndex)*scoreStep)
-}
+// likelihoodRatios holds the exponential of each score.
+var likelihoodRatios = func() (ratios [scoreCount]float64) {
+	for index := range ratios {
+		ratios[index] = math.Exp(minScore + float64(index)*scoreStep)
+	}
+	return ratios
+}()
 
 // addAttempt adds the observations of one attempt, whose tierLeading has leadingShare of the posterior.
 func (distribution *scoreDistribution) addAttempt(leadingShare float64, observations []observation) {
@@ -50,6 +56,18 @@ func (distribution *scoreDistribution) addAttempt(leadingShare float64, observat
 	}
 	for index, share := range leading.shares {
 		distribution.shares[index] += share
+	}
+	// Each observation takes the tiers to have their shares from before the attempt, so after several the posterior need not sum to 1.
+	if leadingShare > 0 && len(observations) > 1 {
+		totals := [tierCount]float64{1 - leadingShare, leadingShare}
+		for _, seen := range observations {
+			for group := range tierCount {
+				totals[group] *= seen.computeMeanRatio(group)
+			}
+		}
+		total := totals[tierOthers] + totals[tierLeading]
+		distribution.addObservation(newCertainObservation(suspectClass{1, 1 / total}), tierOthers)
+		distribution.weight *= total
 	}
 }
 
@@ -78,7 +96,7 @@ func (distribution *scoreDistribution) addObservation(seen observation, group ti
 }
 
 // computeNamedProbability returns the probability that the sender has the highest score among
-// honestCount peers. Ties are broken uniformly.
+// honestCount peers. Ties are broken uniformly. It includes the importance weight.
 func (distribution *scoreDistribution) computeNamedProbability(honestCount float64) float64 {
 	// A sender that has left the grid counts as named, which errs by at most e^minScore.
 	missedShare, noneHigher := 0.0, 1.0
@@ -87,11 +105,11 @@ func (distribution *scoreDistribution) computeNamedProbability(honestCount float
 		higherShare += share * distribution.eligibleShare
 		noneAsHigh := math.Exp(honestCount * math.Log1p(-min(higherShare, 1)))
 		if tieCount := honestCount * share * distribution.eligibleShare; tieCount > 1e-9 {
-			missedShare += share * getLikelihoodRatio(index) * (1 - (noneHigher-noneAsHigh)/tieCount)
+			missedShare += share * likelihoodRatios[index] * (1 - (noneHigher-noneAsHigh)/tieCount)
 		}
 		noneHigher = noneAsHigh
 	}
-	return max(1-missedShare, 0)
+	return distribution.weight * max(1-missedShare, 0)
 }
 
 // mean accumulates the trials of an Estimate.

@@ -29,11 +29,12 @@ const (
 )
 
 var (
-	searchedWindows        = []uint32{6, 8, 10, 12, 14, 16, 20}
+	searchedWindows        = []uint32{6, 8, 10, 14, 20}
 	searchedCopyCounts     = []uint32{1, 2, 3}
+	searchedSkipPercents   = []uint32{0, 5, 10}
 	searchedThinningLayers = []uint32{0, 3, 4, 5}
 	// searchedSubtrees branch before the last relay, and follow a single path.
-	searchedSubtrees = []shape.Fanout{{3, 1}, {3, 1, 1}, {2, 1, 2}, {3, 1, 2, 1, 1, 1}}
+	searchedSubtrees = []shape.Fanout{{3, 1}, {3, 1, 1}, {2, 2}, {2, 2, 1}, {2, 1, 2}, {3, 1, 2, 1, 1, 1}}
 )
 
 // listFanouts returns complete trees, paths from the sender that may branch at their last relay,
@@ -69,7 +70,9 @@ func listMerges(parameters roster.Parameters) []roster.Parameters {
 		parameters.MergeLayer = layerCount - tailLength
 		for _, parameters.MergeWindow = range searchedWindows {
 			for _, parameters.MinCopyCount = range searchedCopyCounts {
-				variants = append(variants, parameters)
+				for _, parameters.WindowSkipPercent = range searchedSkipPercents {
+					variants = append(variants, parameters)
+				}
 			}
 		}
 	}
@@ -140,7 +143,7 @@ func (request Request) screenDesigns() []screening {
 			// Unlike their sum, the two terms still rank designs that name nearly every sender.
 			traceShare := leak.TraceShare * float64(request.ChannelLength)
 			leak.TraceShare = 0
-			namedShare := leak.EstimateNamedShare(request.ChannelLength, network.PeerCount) + traceShare
+			namedShare := leak.EstimateNamedShare(float64(request.ChannelLength), network.PeerCount, roster.ConversationShare) + traceShare
 			screenings = append(screenings, screening{design, namedShare})
 		}
 		return screenings

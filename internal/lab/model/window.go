@@ -33,6 +33,7 @@ type window struct {
 	policy        DropPolicy
 	colluderShare float64
 	// tailSuccess is the probability of a release once the merge relay has forwarded its cell.
+	// It includes skipped windows, which look like a loss in the tail.
 	tailSuccess float64
 	// mixSize is the cells of honest senders in a batch.
 	mixSize float64
@@ -47,7 +48,7 @@ func newWindow(design Design, policy DropPolicy) window {
 	survival := math.Pow(design.Network.getHopSuccess(false), float64(parameters.MergeLayer))
 	attempt := window{
 		parameters: parameters, policy: policy, colluderShare: share,
-		tailSuccess:   parameters.Fanout[parameters.MergeLayer:].PathProbability(design.Network.getHopSuccess(false)),
+		tailSuccess:   parameters.GetSentShare() * parameters.Fanout[parameters.MergeLayer:].PathProbability(design.Network.getHopSuccess(false)),
 		mixSize:       design.computeMixSize(int(parameters.MergeLayer)),
 		firstHopDrops: policy.FirstHops.computeDrops(int(parameters.MergeWindow)*parameters.Fanout[0], share),
 		knownShare:    survival * share, hiddenShare: survival * (1 - share),
@@ -116,11 +117,11 @@ func (attempt window) getLayerShare(layer int) float64 {
 }
 
 // computeLinkShare returns the probability that colluders follow a release back to the input of layer.
-// The parent of the leaves recognizes them in gossip, so the last layer needs no colluder. That is an
-// upper bound if each leaf has a parent of its own.
+// The parent of the leaves recognizes them in gossip. An earlier branching relay can mark a release
+// instead, so no layer from GetSignalLayer on needs a colluder.
 func (attempt window) computeLinkShare(layer int) float64 {
 	share := 1.0
-	for ; layer < attempt.parameters.Fanout.LayerCount(); layer++ {
+	for ; layer < attempt.parameters.GetSignalLayer(); layer++ {
 		share *= attempt.getLayerShare(layer)
 	}
 	return share
@@ -128,14 +129,14 @@ func (attempt window) computeLinkShare(layer int) float64 {
 
 // computeCrossingShare is computeLinkShare for the traces that cross exactly one honest layer.
 func (attempt window) computeCrossingShare(layer int) (share float64) {
-	leafLayer := attempt.parameters.Fanout.LayerCount()
-	for honestLayer := layer; honestLayer < leafLayer; honestLayer++ {
+	signalLayer := attempt.parameters.GetSignalLayer()
+	for honestLayer := layer; honestLayer < signalLayer; honestLayer++ {
 		traceShare := (1 - attempt.getLayerShare(honestLayer)) * attempt.computeLinkShare(honestLayer+1)
 		for earlierLayer := layer; earlierLayer < honestLayer; earlierLayer++ {
 			traceShare *= attempt.getLayerShare(earlierLayer)
 		}
-		if honestLayer == leafLayer-1 {
-			traceShare *= attempt.getLayerShare(leafLayer)
+		if honestLayer == signalLayer-1 {
+			traceShare *= attempt.getLayerShare(signalLayer)
 		}
 		share += traceShare
 	}
@@ -177,7 +178,7 @@ func (attempt window) listOutcomes() []observation {
 		return attempt.tailSuccess * (arrivalShare - droppedShare)
 	}
 	computeFailure := func(dropCount int) float64 { return 1 - computeSuccess(dropCount) }
-	withheldShare := computeWithheldShare(attempt.parameters.Fanout, attempt.colluderShare)
+	withheldShare := attempt.parameters.Fanout.ComputeWithheldShare(attempt.colluderShare)
 	return []observation{
 		attempt.newObservation(0, computeSuccess).scale(1, withheldShare),
 		attempt.newObservation(0, computeFailure).scale(1, 1),

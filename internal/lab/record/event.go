@@ -68,15 +68,17 @@ const (
 
 // Event is one observation. All times count from the end of the warm-up.
 type Event struct {
-	Kind     Kind            `json:"kind"`
-	At       time.Duration   `json:"at,omitzero"`
-	Peer     roster.Index    `json:"peer,omitzero"`
-	Number   int             `json:"number,omitzero"`
-	Absence  checker.Absence `json:"absence,omitzero"`
-	Refusal  checker.Refusal `json:"refusal,omitzero"`
-	State    outbox.State    `json:"state,omitzero"`
-	Identity Identity        `json:"identity,omitzero"`
-	Text     string          `json:"text,omitzero"`
+	Kind    Kind            `json:"kind"`
+	At      time.Duration   `json:"at,omitzero"`
+	Peer    roster.Index    `json:"peer,omitzero"`
+	Number  int             `json:"number,omitzero"`
+	Absence checker.Absence `json:"absence,omitzero"`
+	Refusal checker.Refusal `json:"refusal,omitzero"`
+	State   outbox.State    `json:"state,omitzero"`
+	// HasNoRemaining: the receipt says that its channel allows no more broadcasts.
+	HasNoRemaining bool     `json:"has_no_remaining,omitzero"`
+	Identity       Identity `json:"identity,omitzero"`
+	Text           string   `json:"text,omitzero"`
 	// Cursor resumes the peer's log after this event.
 	Cursor string `json:"cursor,omitzero"`
 	// IndexDeltas and TimeDeltasMs have one value per delivery: the differences to the

@@ -205,7 +205,11 @@ func (replay *replayer) applySubmissionEvent(event Event) error {
 		if err != nil {
 			return err
 		}
-		replay.checker.RecordReceipt(number, event.At, outbox.Receipt{ID: id, Tag: tag, Sequence: event.Identity.Sequence, State: event.State})
+		receipt := outbox.Receipt{ID: id, Tag: tag, Sequence: event.Identity.Sequence, State: event.State, Remaining: 1}
+		if event.HasNoRemaining {
+			receipt.Remaining = 0
+		}
+		replay.checker.RecordReceipt(number, event.At, receipt)
 		switch event.State {
 		case outbox.StatePending:
 			replay.pendingReceipts[number] = event

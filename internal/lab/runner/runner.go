@@ -83,6 +83,7 @@ type runner struct {
 	unfinishedCount atomic.Int64
 	submittedCount  atomic.Int64
 	acceptedCount   atomic.Int64
+	channelNames    scenario.ChannelNames
 }
 
 // Run starts this host's nodes and carries out its share of plan, or resumes it if

@@ -71,7 +71,7 @@ func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
 	}
 	built := run.plan.BuildSubmission(planned.Number)
 	submission := client.Submission{
-		Payload: built.Payload, Channel: built.Channel, IsUnlimited: built.IsUnlimited, IsPublic: built.IsPublic,
+		Payload: built.Payload, Channel: run.channelNames.ResolveName(built.Channel), IsUnlimited: built.IsUnlimited, IsPublic: built.IsPublic,
 		IdempotencyKey: fmt.Sprintf("submission-%d", planned.Number),
 	}
 	run.submittedCount.Add(1)
@@ -79,6 +79,13 @@ func (run *runner) submit(ctx context.Context, planned scenario.Submission) {
 	run.killSender(ctx, planned, scenario.KillWhenSubmitted)
 	requestedAt := run.now()
 	receipt, err := sender.Client.StoreSubmission(diskCtx, submission)
+	recordBudgetEnd := func() {
+		if (hasNoRemaining(receipt) || client.GetErrorCode(err) == client.CodeChannelExhausted) && run.plan.IsBudgetEnd(planned.Number, receipt.Sequence) {
+			run.channelNames.RecordEnd(submission.Channel)
+		}
+	}
+	recordBudgetEnd()
+	defer recordBudgetEnd()
 	if err != nil {
 		run.recordError(sender, planned.Number, requestedAt, err)
 		return
@@ -139,7 +146,11 @@ func (run *runner) recordReceipt(sender *peer, number int, receipt client.Receip
 		run.addFailure(sender, "answered broadcast %d with the malformed receipt %+v", number, receipt)
 		return
 	}
-	run.recordDurably(sender, record.Event{Kind: record.KindReceipt, Number: number, State: state, Identity: getReceiptIdentity(receipt)})
+	run.recordDurably(sender, record.Event{Kind: record.KindReceipt, Number: number, State: state, HasNoRemaining: hasNoRemaining(receipt), Identity: getReceiptIdentity(receipt)})
+}
+
+func hasNoRemaining(receipt client.Receipt) bool {
+	return receipt.Remaining != nil && *receipt.Remaining == 0
 }
 
 func getReceiptIdentity(receipt client.Receipt) record.Identity {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"treecast/internal/core/outbox"
@@ -105,6 +106,28 @@ func (submission Submission) GetKillDelay() time.Duration {
 		return 0
 	}
 	return time.Duration(submission.Number%30) * 100 * time.Microsecond
+}
+
+// ChannelNames lets a driver's clients continue in a new channel once the anonymity budget has ended theirs. It is safe for concurrent use.
+type ChannelNames struct{ ended sync.Map }
+
+// ResolveName returns the name that replaces that of a planned channel.
+func (names *ChannelNames) ResolveName(name string) string {
+	for {
+		if _, hasEnded := names.ended.Load(name); !hasEnded {
+			return name
+		}
+		name += "+"
+	}
+}
+
+// RecordEnd takes a resolved name for which Plan.IsBudgetEnd holds.
+func (names *ChannelNames) RecordEnd(name string) { names.ended.Store(name, true) }
+
+// IsBudgetEnd reports whether the client of a submission opens a new channel after it. sequence is that of a receipt
+// without remaining broadcasts, or 0 for a refusal because the channel is exhausted.
+func (plan *Plan) IsBudgetEnd(number int, sequence uint32) bool {
+	return plan.Submissions[number].Channel != None && plan.PeerCount >= roster.MinAnonymousMemberCount && sequence < plan.Parameters.MaxChannelLength
 }
 
 // BuildSubmission returns the request for the submission with this number.

@@ -28,8 +28,9 @@ type application struct {
 }
 
 type openSubmission struct {
-	number int
-	id     message.ID
+	number  int
+	id      message.ID
+	channel string
 	// submittedHour is the hour of the node's network time at the submission.
 	submittedHour message.Hour
 	// isRestored: the broadcast has survived a rollback. The workload has gone on without it.
@@ -62,11 +63,15 @@ func (peer *peer) submitPlanned(number int) {
 func (peer *peer) submit(number int, submittedHour message.Hour) {
 	submission := peer.simulation.plan.BuildSubmission(number)
 	submission.IdempotencyKey = strconv.Itoa(number)
+	submission.Channel = peer.simulation.channelNames.ResolveName(submission.Channel)
 	if receipt, err := peer.core.Submit(peer.getLocalTime(), submission); err != nil {
 		peer.simulation.checker.RecordRefusal(number, peer.now, classifyRefusal(err))
+		if errors.Is(err, outbox.ErrChannelExhausted) && peer.simulation.plan.IsBudgetEnd(number, 0) {
+			peer.simulation.channelNames.RecordEnd(submission.Channel)
+		}
 		peer.scheduleSuccessor(number)
 	} else {
-		peer.application.open = append(peer.application.open, openSubmission{number: number, id: receipt.ID, submittedHour: submittedHour})
+		peer.application.open = append(peer.application.open, openSubmission{number: number, id: receipt.ID, channel: submission.Channel, submittedHour: submittedHour})
 		peer.handleReceipt(receipt)
 	}
 	peer.applyActions()
@@ -91,6 +96,9 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	}
 	open := client.open[index]
 	peer.simulation.checker.RecordReceipt(open.number, peer.now, receipt)
+	if receipt.Remaining == 0 && peer.simulation.plan.IsBudgetEnd(open.number, receipt.Sequence) {
+		peer.simulation.channelNames.RecordEnd(open.channel)
+	}
 	if receipt.State == outbox.StateAccepted || receipt.State == outbox.StateFailed {
 		status := peer.getStatus()
 		peer.observeCheckpoints(status.Chain.HeadCheckpoint)

@@ -80,7 +80,7 @@ func (simulation *simulation) findDeadline(now time.Duration) time.Duration {
 }
 
 // recordDeferrals reports whether any node defers a broadcast. Its warning counts only for a
-// broadcast that was submitted in an earlier hour, and for the successors of that broadcast.
+// broadcast that was submitted in an earlier hour, for the successors of that broadcast, and during the hold after the node's outage.
 func (simulation *simulation) recordDeferrals(now time.Duration) (hasDeferral bool) {
 	isDeferral := func(warning node.Warning) bool { return warning.Code == "broadcast_deferred" }
 	for index := range simulation.peers {
@@ -92,10 +92,12 @@ func (simulation *simulation) recordDeferrals(now time.Duration) (hasDeferral bo
 		if !slices.ContainsFunc(status.Warnings, isDeferral) {
 			continue
 		}
+		// No outage is longer than the run so far, and the smallest anonymous network holds for a fourteenth of it.
+		isHeld := now-checked.runningSince <= min((checked.runningSince+simulation.plan.WarmUp.Duration())/14, time.Hour)
 		var staleChannels []int
 		for _, open := range checked.application.open {
 			channel := simulation.plan.Submissions[open.number].Channel
-			if open.submittedHour < message.GetHour(status.Time.Network) || channel != scenario.None && slices.Contains(staleChannels, channel) {
+			if isHeld || open.submittedHour < message.GetHour(status.Time.Network) || channel != scenario.None && slices.Contains(staleChannels, channel) {
 				simulation.checker.RecordDeferral(open.number, now)
 				staleChannels, hasDeferral = append(staleChannels, channel), true
 			}

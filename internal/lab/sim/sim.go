@@ -51,9 +51,10 @@ type Result struct {
 
 // simulation is the state of one run that its peers share.
 type simulation struct {
-	plan    *scenario.Plan
-	options Options
-	checker *checker.Checker
+	plan         *scenario.Plan
+	options      Options
+	checker      *checker.Checker
+	channelNames scenario.ChannelNames
 	// roster is the first of rosters. All have the same members.
 	roster  *roster.Roster
 	rosters rosterCatalog

@@ -1,0 +1,250 @@
+package outbox_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
+)
+
+// newMeteredFixture has the default parameters, and so the real budget. The first relayCount members relay.
+func newMeteredFixture(t *testing.T, memberCount, relayCount int) *fixture {
+	f := newFixture(t)
+	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
+		*parameters = roster.NewDefaultParameters(memberCount)
+		parameters.MaxChannelLength, parameters.RetryDelayMs = parameters.ComputeChannelLimit(memberCount, relayCount), 1000*retryRounds
+		for index := relayCount; index < memberCount; index++ {
+			members[index] = roster.Member{Keys: members[index].Keys}
+		}
+	})
+	f.Roster, f.directory.operator, f.hasWindows, f.leftOutShare = network.Roster, network.Operator, true, 0.1
+	f.resetNetwork()
+	return f
+}
+
+// publishBitmap lists the members of absent, of which excludedCount are online.
+func (f *fixture) publishBitmap(absent []int, excludedCount int) {
+	findings, conditions := availability.Findings{IssuedAt: f.getTime().Network, ExcludedCount: excludedCount}, ready
+	for _, index := range absent {
+		if _, isRelay := f.Roster.RelayRank(roster.Index(index)); isRelay {
+			findings.Absent = append(findings.Absent, roster.Index(index))
+		}
+	}
+	conditions.Bitmap = availability.SignBitmap(f.Roster, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), findings)
+	f.SetConditions(conditions)
+}
+
+// fillChannel submits once in gapRounds, until a receipt reports no remaining broadcast. It returns the length of the channel.
+func (f *fixture) fillChannel(gapRounds int, prepare func()) int {
+	for {
+		prepare()
+		receipt, err := f.Submit(f.getTime().Network, nextInChannel)
+		if err != nil {
+			f.t.Fatalf("a channel with remaining broadcasts gave %v", err)
+		}
+		f.store()
+		if receipt.Remaining == 0 {
+			return int(receipt.Sequence)
+		}
+		sent, nextRound := f.stored.Records[len(f.stored.Records)-1].Message, f.round+gapRounds
+		f.runUntil(f.round + 1)
+		f.receive(sent)
+		f.confirmSpread()
+		f.runUntil(nextRound)
+	}
+}
+
+// Members 200 to 999 are honest, and the first 100 of order are offline.
+func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
+	for name, test := range map[string]struct {
+		gapRounds, swapCount, excludedCount  int
+		hasNoBitmap, hidesChurn, hasRestarts bool
+		minLength, maxLength                 int
+	}{
+		"conversation":             {gapRounds: 250, swapCount: 1, minLength: 15, maxLength: 16},
+		"short outages":            {gapRounds: 250, swapCount: 100, minLength: 9, maxLength: 9},
+		"slow channel":             {gapRounds: 14_400, swapCount: 100, minLength: 9, maxLength: 9},
+		"monitor that hides churn": {gapRounds: 14_400, swapCount: 100, hidesChurn: true, minLength: 9, maxLength: 9},
+		"no bitmap":                {gapRounds: 250, hasNoBitmap: true, minLength: 9, maxLength: 9},
+		"restart before each":      {gapRounds: 250, swapCount: 1, hasRestarts: true, minLength: 9, maxLength: 9},
+		"a fifth excluded":         {gapRounds: 20, excludedCount: 200, minLength: 5, maxLength: 8},
+	} {
+		f, random := newMeteredFixture(t, 1000, 1000), rand.New(rand.NewPCG(1, 2))
+		order := slices.DeleteFunc(random.Perm(1000), func(index int) bool { return index < 200 })
+		f.leftOutShare = float64(100+test.excludedCount) / 1000
+		length := f.fillChannel(test.gapRounds, func() {
+			for index := 0; index < test.swapCount && !test.hidesChurn; index++ {
+				other := 100 + random.IntN(700)
+				order[index], order[other] = order[other], order[index]
+			}
+			if test.hasRestarts {
+				f.restart()
+				f.catchUp()
+			}
+			if !test.hasNoBitmap {
+				f.publishBitmap(order[:100+test.excludedCount], test.excludedCount)
+			}
+		})
+		if t.Logf("%s: %d broadcasts", name, length); length < test.minLength || length > test.maxLength {
+			t.Errorf("%s: expected %d to %d broadcasts", name, test.minLength, test.maxLength)
+		}
+	}
+}
+
+// Half of the honest relays go offline at each broadcast, so after a few only the colluders have stayed.
+func TestColludersAndMembersWithoutHeartbeatsDoNotProlongAChannel(t *testing.T) {
+	for _, relayCount := range []int{1000, 900} {
+		f, random := newMeteredFixture(t, 1000, relayCount), rand.New(rand.NewPCG(1, 2))
+		length := 0
+		for ; length < 20; length++ {
+			honest := slices.DeleteFunc(random.Perm(relayCount), func(index int) bool { return index < 200 })
+			f.publishBitmap(honest[:len(honest)/2], 0)
+			if _, err := f.Submit(f.getTime().Network, nextInChannel); err != nil {
+				break
+			}
+			f.store()
+			f.runUntil(f.round + 1)
+		}
+		if length > 3 {
+			t.Errorf("with %d relays, the channel had %d broadcasts; expected at most 3", relayCount, length)
+		}
+	}
+}
+
+func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
+	var remainingCounts []int
+	for _, test := range []struct {
+		leftOutShare float64
+		roundCount   int
+	}{{0.1, 1}, {0.4, 1}, {0.4, 100}} {
+		f := newMeteredFixture(t, 1000, 1000)
+		f.leftOutShare = test.leftOutShare
+		sent := f.submit("a")
+		f.stage(outbox.Submission{Payload: tip, Channel: "open", IsUnlimited: true})
+		f.runUntil(test.roundCount)
+		f.restart()
+		f.catchUp()
+		remainingCounts = append(remainingCounts, max(f.ListChannels()[0].Remaining, 0)) // An ended channel is not listed.
+		if f.runUntil(200); slices.Max(f.attemptRounds[sent.ID()]) < 120 {
+			t.Errorf("%+v: the attempts were in the rounds %v; expected later ones", test, f.attemptRounds[sent.ID()])
+		}
+		if receipt := f.stage(outbox.Submission{Payload: tip, Channel: "open"}); receipt.Remaining != outbox.UnlimitedRemaining {
+			t.Errorf("%+v: the unlimited channel has the receipt %+v", test, receipt)
+		}
+	}
+	if remainingCounts[0] < 14 || remainingCounts[1] > remainingCounts[0]-2 || remainingCounts[2] > 0 {
+		t.Errorf("%v broadcasts remain; expected at least 14, then fewer, and then none", remainingCounts)
+	}
+}
+
+func TestChannelSkipsSomeWindowsWithoutChangingItsSchedule(t *testing.T) {
+	const channelCount = 500
+	f, sentCounts := newMeteredFixture(t, 1000, 1000), map[int]int{}
+	for range channelCount {
+		f.round = 0
+		f.resetNetwork()
+		sent := f.submit("a")
+		f.runUntil(25)
+		for _, round := range f.attemptRounds[sent.ID()] {
+			sentCounts[round]++
+		}
+	}
+	expectedRounds := []int{1, 8, 15, 16, 23, 24, 25}
+	for _, round := range expectedRounds {
+		if count := sentCounts[round]; len(sentCounts) != len(expectedRounds) || count < 0.91*channelCount || count > 0.98*channelCount {
+			t.Fatalf("the windows by round are %v; expected 95%% of %d in each of %v", sentCounts, channelCount, expectedRounds)
+		}
+	}
+}
+
+func TestTipWithASecretReservesItsRepliesForGood(t *testing.T) {
+	withSecret := outbox.Submission{Payload: tip, Channel: "a", IsLinked: true}
+	f := newMeteredFixture(t, 1000, 1000)
+	f.receive(f.submitMany(withSecret, 1)[0])
+	budget := f.Roster.GetChannelBudget()
+	if length := f.fillChannel(20, func() {}); length+budget.GetReplyReserve() != int(budget.GetSlowLength()) {
+		t.Errorf("a slow channel had %d broadcasts beside its %d replies; expected %d in all", length, budget.GetReplyReserve(), budget.GetSlowLength())
+	}
+	f = newMeteredFixture(t, 1000, 1000)
+	f.submitMany(nextInChannel, 6)
+	f.assertRefused(withSecret, outbox.ErrInvalidSubmission)
+	f.submit("a")
+}
+
+func TestSplitRoundsAllowOnePendingBroadcastAndThenEndTheChannel(t *testing.T) {
+	f := newMeteredFixture(t, 1000, 1000)
+	for range 20 {
+		f.RecordSplit(1)
+	}
+	first := f.submit("a")
+	var busy *outbox.BusyError
+	if _, err := f.Submit(f.getTime().Network, outbox.Submission{Payload: tip, Channel: "a"}); !errors.As(err, &busy) {
+		t.Errorf("the second broadcast gave %v; expected busy", err)
+	}
+	f.submit("")
+	f.submit("b")
+	f.ChargeSplit(first.Tag(), 4)
+	f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
+}
+
+func TestQueuedBroadcastOfAChannelHasSingleAttemptsWhileRoundsAreSplit(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit("a"), f.submit("a")
+	f.RecordSplit(1)
+	f.runUntil(2 * burstSize)
+	f.assertAttempts(first, 1, 2)
+	f.assertAttempts(second, 3)
+}
+
+func TestExhaustedBudgetStaysExhausted(t *testing.T) {
+	failWrite := func(f *fixture) {
+		f.stage(outbox.Submission{Payload: tip})
+		f.TakeWrite(f.getTime().Local)
+		f.HandleWritten(f.getTime().Local, false)
+	}
+	for name, exhaust := range map[string]func(f *fixture, charge func()){
+		"restart":      func(f *fixture, charge func()) { charge(); f.store(); f.restart() },
+		"failed write": func(f *fixture, charge func()) { charge(); failWrite(f) },
+		"failed write and restart": func(f *fixture, charge func()) {
+			charge()
+			failWrite(f)
+			f.runUntil(f.round + 1)
+			f.restart()
+		},
+		"charge during a write, and a failed one": func(f *fixture, charge func()) {
+			f.stage(outbox.Submission{Payload: tip})
+			f.TakeWrite(f.getTime().Local)
+			charge()
+			f.HandleWritten(f.getTime().Local, true)
+			failWrite(f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newAnonymousFixture(t)
+			sent := f.submit("a")
+			f.runUntil(burstSize)
+			exhaust(f, func() { f.spendBudget(sent.Tag(), 0) })
+			f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
+		})
+	}
+}
+
+func TestRestartDoesNotForgetTheSplitRoundOfAPendingBroadcast(t *testing.T) {
+	f := newMeteredFixture(t, 1000, 1000)
+	idle := f.deliver(false)
+	f.submit("pending")
+	f.runUntil(f.round + 1)
+	f.restart()
+	for range 8 {
+		f.RecordSplit(1)
+	}
+	f.catchUp()
+	f.assertRefused(outbox.Submission{Payload: tip, Channel: "pending"}, outbox.ErrChannelExhausted)
+	f.assertContinuesAfter(idle)
+}

@@ -1,0 +1,1 @@
+# One account per channel, and the tree that pays for it
