@@ -241,6 +241,7 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 	checkParameters := func(signed *roster.Roster, minDelay time.Duration) {
 		expected := roster.NewDefaultParameters(signed.ActiveCount())
 		if signed.ActiveCount() >= roster.MinAnonymousMemberCount {
+			expected.Fanout, expected.MergeLayer = append([]int{1, 1}, expected.Fanout...), 9
 			expected.MaxChannelLength = expected.ComputeChannelLimit(signed.ActiveCount(), signed.RelayCount())
 			expected.MaxBurstSize = 1 // Almost none of the members relay.
 		}

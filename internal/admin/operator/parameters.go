@@ -75,10 +75,9 @@ func formatParameters(parameters roster.Parameters) (values []Override) {
 
 // resolveParameters returns the defaults for memberCount with the overrides applied.
 func (network Network) resolveParameters(memberCount, relayCount int) (roster.Parameters, error) {
-	parameters := roster.NewDefaultParameters(memberCount)
-	err := parameters.Override(func() error {
+	parameters, err := roster.NewParameters(memberCount, relayCount, func(parameters *roster.Parameters) error {
 		for _, override := range network.Overrides {
-			if err := override.apply(&parameters); err != nil {
+			if err := override.apply(parameters); err != nil {
 				return err
 			}
 		}

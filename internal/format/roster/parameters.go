@@ -174,6 +174,27 @@ func NewDefaultParameters(memberCount int) Parameters {
 	return parameters
 }
 
+// Below minShallowRelayShare, two more layers nearly double a channel's length, for 0.4 s per broadcast.
+const minShallowRelayShare = 0.85
+
+// NewParameters returns the defaults for memberCount members of which relayCount relay, with setValues applied as by Override.
+// The tree is deeper if few members relay, unless setValues sets a parameter that refers to its layers.
+func NewParameters(memberCount, relayCount int, setValues func(*Parameters) error) (Parameters, error) {
+	parameters, explicit := NewDefaultParameters(memberCount), Parameters{}
+	if err := setValues(&explicit); err != nil {
+		return parameters, err
+	}
+	if memberCount >= MinAnonymousMemberCount {
+		hasOwnTree := explicit.Fanout != nil || explicit.MergeLayer != 0
+		if !hasOwnTree && float64(relayCount) < minShallowRelayShare*float64(memberCount) {
+			parameters.Fanout, parameters.MergeLayer = append(shape.Fanout{1, 1}, parameters.Fanout...), parameters.MergeLayer+1
+		}
+		parameters.MaxChannelLength = parameters.ComputeChannelLimit(memberCount, relayCount)
+	}
+	err := parameters.Override(func() error { return setValues(&parameters) })
+	return parameters, err
+}
+
 // Validate checks that a node can run with the parameters.
 func (parameters Parameters) Validate() error {
 	if err := parameters.Fanout.Validate(); err != nil {

@@ -147,6 +147,21 @@ func TestDefaultsKeepThePromiseByTheUpperEndOfTheInterval(t *testing.T) {
 	}
 }
 
+func TestDeeperDefaultsKeepThePromiseWithFewRelays(t *testing.T) {
+	for _, counts := range [][2]int{{1000, 840}, {1000, 750}, {1000, 600}, {50_000, 37_500}, {50_000, 30_000}} {
+		t.Run(fmt.Sprint(counts), func(t *testing.T) {
+			t.Parallel()
+			parameters, _ := roster.NewParameters(counts[0], counts[1], func(*roster.Parameters) error { return nil })
+			design := newPromisedDesign(parameters, counts[0])
+			design.Network.NatShare = (1 - float64(counts[1])/float64(counts[0])) / (1 - design.Network.AdversaryShare)
+			named := NewChannelModel(design, 200_000, 1).EstimateNamedShare(int(parameters.MaxChannelLength), roster.ConversationShare)
+			if t.Logf("%d broadcasts: %.4f", parameters.MaxChannelLength, named); named.Share+named.Margin > roster.MaxNamedShare {
+				t.Error("expected at most the promised share")
+			}
+		})
+	}
+}
+
 // The model also lets gossip show the first tree, so it is somewhat higher.
 func TestPatternFormulaMatchesTheModel(t *testing.T) {
 	for _, peerCount := range []int{1000, 50_000} {

@@ -49,7 +49,13 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 	}
 	peerCount := *cmp.Or(overrides.PeerCount, &firstPass.PeerCount)
 	scenario := newDefaultScenario(peerCount)
-	if err := scenario.Parameters.Override(func() error { return tomlfile.Decode(document, scenario) }); err != nil {
+	relayCount := int(math.Round(float64(peerCount) * (1 - firstPass.Network.NATShare - firstPass.Network.SlowShare)))
+	if _, err := roster.NewParameters(peerCount, relayCount, func(parameters *roster.Parameters) error {
+		scenario.Parameters = *parameters
+		err := tomlfile.Decode(document, scenario)
+		*parameters = scenario.Parameters
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	if err := scenario.fillListDefaults(document); err != nil {
