@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"treecast/internal/core/relay"
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -74,9 +75,9 @@ func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bo
 
 // getPresentCost returns the cost of a broadcast under the bitmap in use.
 func (outbox *Outbox) getPresentCost() roster.Cost {
-	// Senders ignore a list that is much longer than fault_bound permits, and chargeWindow corrects this estimate.
+	// Senders ignore a list that is much longer than the limit, and chargeWindow corrects this estimate.
 	absentShare := float64(outbox.conditions.Bitmap.Absence().CountAbsent()) / float64(outbox.Roster.RelayCount())
-	return outbox.Roster.GetChannelBudget().GetCost(1 - min(absentShare, outbox.Roster.Parameters.FaultBound))
+	return outbox.Roster.GetChannelBudget().GetCost(1 - min(absentShare, schedule.ComputeAbsenceLimit(outbox.Roster)))
 }
 
 func (outbox *Outbox) countReserved(channel Channel) int {
