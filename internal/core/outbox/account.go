@@ -45,7 +45,8 @@ func (outbox *Outbox) chargeSubmission(now clock.Network, channel Channel) (Chan
 	if outbox.chargeOutages(now, &channel) {
 		cause = endOutage
 	}
-	if outbox.chargeUptime(now, &channel); channel.Last.Sequence > 0 && outbox.getBalance(channel) < cost.MeanBits {
+	// countAffordable has required MeanBits, so a small charge since the last receipt causes no refusal.
+	if outbox.chargeUptime(now, &channel); channel.Last.Sequence > 0 && outbox.getBalance(channel) < cost.FirstBits {
 		outbox.endChannel(channel.Tag, cause)
 		return Channel{}, 0, cause.newError()
 	}

@@ -110,7 +110,9 @@ func TestFloodAndDamagedTableLoseNoRetractionOrCharge(t *testing.T) {
 	retraction := f.deliverRequest(Request{Kind: client.KindRetraction, Secret: &secret})
 	f.indexFlood(20_000)
 	for range 2 {
-		if count, _ := f.countLogged(t.Context(), func(isUsed markerTest) int { return deriveBudgetKey(channel.Key).countMarkers(isUsed, testChannelLimit) }); count != 1 {
+		if count, _ := f.countLogged(t.Context(), func(isUsed markerTest) int {
+			return deriveBudgetKey(channel.Key).countMarkers(isUsed, testChannelLimit)
+		}); count != 1 {
 			t.Error("the channel's reserve is not charged for the retraction")
 		}
 		f.checkAmendment(tip, retraction, client.StatusRetracted)

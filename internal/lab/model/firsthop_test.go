@@ -115,7 +115,7 @@ func TestChannelBudgetKeepsThePromiseAtEveryPaceAndOverSmallPools(t *testing.T) 
 				for _, attack := range channels.attacks {
 					for _, uptimeBits := range []float64{0, roster.SlowUptimeBits / 3, roster.SlowUptimeBits, 3 * roster.SlowUptimeBits} {
 						bits := cost.FirstBits + (attack.ComputeMeanAttemptCount()-1)*cost.RetryBits + uptimeBits
-						length := min(1+int((budget.Bits-roster.SlowUptimeBits-cost.MeanBits)/bits), int(budget.MaxLength))
+						length := min(1+int((budget.Bits-roster.SlowUptimeBits-cost.FirstBits)/bits), int(budget.MaxLength))
 						onlineShare := math.Exp2(-roster.SlowUptimeBits - float64(length-1)*uptimeBits)
 						named := combineEstimates(attack.SampleNamedShare(length, onlineShare, 300, 1), channels.estimateTraces(attack, length))
 						if t.Logf("%.2f bits of uptime: %d broadcasts, %.4f", uptimeBits, length, named); named.Share-named.Margin > roster.MaxNamedShare {
