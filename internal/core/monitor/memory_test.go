@@ -1,26 +1,27 @@
-package monitor_test
+package monitor
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
+	"weak"
 
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/rostertest"
 )
 
-func TestLongAlertKeepsNoEndedProbes(t *testing.T) {
-	f := newFixtureWithRelays(t, memberCount, func(parameters *roster.Parameters) {
-		parameters.MergeLayer, parameters.MergeWindow, parameters.MinCopyCount, parameters.MinPoolSize = 4, 10, 3, 10
-	})
-	f.isLost = func(_, _ roster.Index) bool { return f.random.Float64() < 0.2 }
-	measureHeapAfter := func(secondCount int) int64 {
-		f.run(secondCount)
-		runtime.GC()
-		var stats runtime.MemStats
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
+func TestEndedProbeIsFreedAlthoughAnOpenOneSharesItsDuty(t *testing.T) {
+	const round = 1000
+	monitor := New(Config{Roster: rostertest.NewNetwork(t, 1000, nil).Roster, Random: rand.NewChaCha8([32]byte{})}, 0)
+	monitor.addProbe(1, &wire.PathOrder{Round: round, Path: []roster.Index{2, 3}})
+	ended := weak.Make(&monitor.cohorts[0].probes[0].path[0])
+	monitor.addProbe(1, &wire.PathOrder{Round: round, Path: []roster.Index{2, 4}})
+	monitor.addProbe(1, &wire.PathOrder{Round: round, Delay: 20, Path: []roster.Index{5, 4}})
+	monitor.judgeCohorts(clock.Instant{Network: monitor.schedule.GetRoundStart(round).Add(monitor.schedule.TreeDuration() + time.Second)})
+	if runtime.GC(); ended.Value() != nil || len(monitor.cohorts) != 1 {
+		t.Errorf("%d cohorts are open, and the ended probe is %v; expected 1 and nil", len(monitor.cohorts), ended.Value())
 	}
-	if first, second := measureHeapAfter(100), measureHeapAfter(300); second-first > 1<<20 {
-		t.Errorf("the heap grew from %d to %d bytes; expected at most 1 MiB more", first, second)
-	}
-	runtime.KeepAlive(f)
 }
