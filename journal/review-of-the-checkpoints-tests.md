@@ -33,6 +33,11 @@ A fault test may be replaced only by one as strict. This review compares the tes
 | Budgeted desks leave P1's count | Kept. The skip check covers every such desk instead of 99%, and no channel gap excuses a tip. It would pass a desk that skips everything, which is also all that is promised |
 | Budgeted desks leave the gap check of `require_recovery` | Tightened. A time gap excuses a tip in the skip check, and `require_recovery` no longer forbade one. It does again; only their channel gaps are exempt |
 | The outbox's bursts and windows for single tips | Kept. They pin a changed policy with exact values, and no case exceeds the limit of 10 trees. "All arrive" allows 9 trees for 4, which that limit's model assumes anyway. No removed case for a higher limit has a mechanism left |
+| An unreachable sender is judged at the time of the request | Kept. The interval has the same length, and its earlier time preceded the runner's own sync |
+| A revoked majority need not refuse tips | Kept. It cannot tell its state from an outage in which it must take them |
+| A forged page behind the inbox's link | A trade-off for released scripts and tunnels, because the link could be removed. It is a known issue again |
+| An unlisted cancellation after a rollback | Kept. No program can tell the two runs apart, and the command has not confirmed the cancellation |
+| A single directory's fork | A trade-off, because the rejected offline key would close it, and it undoes a confirmed revocation. It is a known issue again |
 
 The deleted tests of gossip, the inbox, the outbox and admission were not compared one by one with their replacements.
 
