@@ -38,6 +38,7 @@ With 76% of 10,000 members relaying, 13 layers permit about 20 broadcasts instea
 - **Adaptive first hops gain nothing.** Their [gain](first-hop-attacks.md) was an error of the model, which first made a merge in layer 7 look better. It showed as a limit that stopped growing with the network.
 - The policy with the most bits is not always the one that names most senders, so the model now evaluates four.
 - Prepaying the retries of the worst policy would have left about 5 tips while droppers are excluded. Each window is therefore charged when it is sent.
+- The plain tangent of the closed form named 4.95% at a pace between a conversation and a slow channel, with an upper end above 5%. Uptime therefore costs 7% more, which gives at most 4.8% at the paces tried.
 - A factor that slows the growth of traces with the colluders' share gained 0.2 tips, and was dropped.
 
 The constants of the closed form come from a random search against 103 such rows, with a high penalty for too long a channel. It exceeds none by more than 0.4 broadcasts, and is up to 10% short for the default.
@@ -72,5 +73,5 @@ All runs have 1,000 peers. A client continues in a new channel once a receipt ha
 |---|---|---|---|
 | `conversation.toml`, seed 1, before the monitor had disputes | 29.1 s | 434 of about 500 reached 15 tips, and 1.2% (0.5 to 2.7) of those were named | 4 of 7,568 |
 | The same with `--behavior-count 52`, which that monitor caught within 2 minutes | 28.0 s | They ended after 8 to 10 tips | 55 of 7,568 |
-| The [shortened main job](cost-of-checkpoints.md#1000-real-processes), whose droppers are excluded | 17.3 s | They ended after 7 tips at most | 20 of 5,181 |
+| The [shortened main job](cost-of-checkpoints.md#1000-real-processes), whose droppers are excluded | 17.3 s | They had 7 tips at most | 20 of 5,181 |
 | The same in a build that takes every checkpoint for late | 17.3 s | | 49 of 5,181 |

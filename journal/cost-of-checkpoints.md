@@ -102,7 +102,7 @@ and 40 were otherwise refused. Delivery to 99% took 4.9 s at the median and 19.7
 | One late checkpoint, which costs 1 bit | 7, after 4 tips |
 
 Checkpoints arrived 1.8 s before their effect at the median, and 1.4% of the acceptances had under the required 250 ms, three quarters of them within 20 s. About 100 channels with one late checkpoint
-would explain the slower machine's refusals, but that was not observed. Left to try: a delay of 3 s, which would miss the target for acceptance, or a charge in proportion to the probability of a split, as for bitmaps.
+would explain the slower machine's refusals, but that was not observed. A [jitter](channel-account.md#late-checkpoints) has since cut the charge to 0.08 bits.
 
 ## Memory and leaks
 

@@ -31,6 +31,9 @@ type Cost struct {
 	MeanBits float64
 }
 
+// tangentShare makes uptime a little more expensive. Without it, package model names nearly 5% at a pace between a conversation and a slow channel.
+const tangentShare = 0.93
+
 // NewChannelBudget returns the budget among memberCount members, of which relayShare relay.
 func (parameters Parameters) NewChannelBudget(memberCount int, relayShare float64) ChannelBudget {
 	created := ChannelBudget{MaxLength: parameters.MaxChannelLength, parameters: parameters, relayShare: relayShare}
@@ -38,7 +41,7 @@ func (parameters Parameters) NewChannelBudget(memberCount int, relayShare float6
 	length := leak.findLength(memberCount, ConversationShare)
 	// The length is convex in the bits of uptime, so its tangent at a conversation is a lower bound. If traces dominate,
 	// it is concave, and the bound is the chord to the point at which a blind guess reaches MaxNamedShare.
-	tangentBits := conversationBits + length/(length-leak.findLength(memberCount, ConversationShare/2))
+	tangentBits := conversationBits + tangentShare*length/(length-leak.findLength(memberCount, ConversationShare/2))
 	created.Bits = min(tangentBits, math.Log2(honestShare*float64(memberCount)*MaxNamedShare))
 	created.traceCost = (created.Bits - conversationBits) / MaxNamedShare
 	evidenceBits := (created.Bits-conversationBits)/length - created.traceCost*leak.TraceShare
