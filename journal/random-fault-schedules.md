@@ -306,3 +306,15 @@ the counts of a repair exclude them. A regular dial displaces a spare link, so t
 About 40,000 schedules ran in all, on successive versions of the core and the generator.
 
 Each of the 43 parser fuzz targets ran for 4 to 6 s. One failed: a log record with another tag in its header decoded.
+
+## With checkpoints
+
+| First seed | Schedules | Failures |
+|---|---|---|
+| 32000000 | 1,386 | 1: the checker dated a checkpoint too late |
+| 32100000 | 658 | 5 from errors in the new checks of invariants 6 and 9, and 3 [needless failures of tips](bugs/late-acceptance-awaits-a-fresh-head.md) |
+| 32200000 | 1,141 | 1 more of those, and 3 reports of a missing gap. In one the checker had misdated the gap; the others passed on the next build, and were not analyzed |
+| 32300000 | 716 | None |
+| 32400000 | 1,699 | 1 tip that stayed pending, 1 error in the stricter invariant 8, and 1 [late acceptance in a minority](bugs/late-acceptance-in-a-minority.md), which is open |
+
+A profile of 150 schedules showed no cheap way to speed them up. It is flat: the directories' timers take 18%, and no single function over 7.4%.
