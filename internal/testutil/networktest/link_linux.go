@@ -1,0 +1,118 @@
+package networktest
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// markConnections marks the TCP connections that the node opens with its group ID.
+func (node *Node) markConnections() {
+	node.Network.RunProgram("nft", fmt.Sprintf(`table inet marks { chain output { type filter hook output priority 0;
+		tcp flags & (syn | ack) == syn meta skgid %[1]d ct mark set %[1]d; }; }`, node.groupID))
+}
+
+// Protocol selects the packets that a fault affects.
+type Protocol int
+
+// The protocols between peers. They can be combined with "|".
+const (
+	TCP Protocol = 1 << iota
+	UDP
+)
+
+// formatSets returns the peer ports and the group IDs as sets of nftables.
+func (group Group) formatSets() (ports, groupIDs string) {
+	for _, node := range group {
+		ports, groupIDs = ports+strconv.Itoa(node.Port)+",", groupIDs+strconv.Itoa(node.groupID)+","
+	}
+	return "{" + ports + "}", "{" + groupIDs + "}"
+}
+
+// AddRules adds nftables rules for arriving packets, until Heal.
+func (network *Network) AddRules(rules ...string) {
+	network.Helper()
+	network.RunProgram("nft", "table inet faults { chain input { type filter hook input priority 0;\n"+strings.Join(rules, "\n")+"\n}; }")
+}
+
+func formatRules(sources, targets Group, protocols Protocol, statement string) (rules []string) {
+	sourcePorts, sourceIDs := sources.formatSets()
+	targetPorts, targetIDs := targets.formatSets()
+	if protocols&TCP != 0 {
+		rules = append(rules, fmt.Sprintf("ct mark %s tcp dport %s %s", sourceIDs, targetPorts, statement),
+			fmt.Sprintf("ct mark %s tcp sport %s %s", targetIDs, sourcePorts, statement))
+	}
+	if protocols&UDP != 0 {
+		rules = append(rules, fmt.Sprintf("udp sport %s udp dport %s %s", sourcePorts, targetPorts, statement))
+	}
+	return rules
+}
+
+// FilterPackets applies an nftables statement, such as "drop", to the packets from sources to targets, until Heal.
+func (network *Network) FilterPackets(sources, targets Group, protocols Protocol, statement string) {
+	network.Helper()
+	sources.setFault(faultFirewall, true)
+	targets.setFault(faultFirewall, true)
+	network.AddRules(formatRules(sources, targets, protocols, statement)...)
+}
+
+// Partition applies statement to the packets between minority and all other nodes, until Heal. P1 keeps its deadline at those others.
+func (network *Network) Partition(minority Group, protocols Protocol, statement string) {
+	network.Helper()
+	others := network.Nodes.Exclude(minority...)
+	if network.Operator != nil {
+		others = append(others, network.Operator).Exclude(minority...)
+	}
+	minority.setFault(faultFirewall, true)
+	network.AddRules(append(formatRules(minority, others, protocols, statement), formatRules(others, minority, protocols, statement)...)...)
+}
+
+// CutOff drops all packets between minority and the other nodes, until Heal.
+func (network *Network) CutOff(minority ...*Node) {
+	network.Helper()
+	network.Partition(minority, TCP|UDP, "drop")
+}
+
+// RefuseConnections resets the connections that sources open to targets, until Heal. That fixes a choice of neighbors.
+func (network *Network) RefuseConnections(sources, targets Group) {
+	network.Helper()
+	_, sourceIDs := sources.formatSets()
+	targetPorts, _ := targets.formatSets()
+	network.AddRules(fmt.Sprintf("ct mark %s tcp dport %s reject with tcp reset", sourceIDs, targetPorts))
+}
+
+// Heal removes all rules of the firewall.
+func (network *Network) Heal() {
+	network.RunProgram("nft", "add table inet faults; delete table inet faults")
+	network.Nodes.setFault(faultFirewall, false)
+}
+
+// LimitBandwidth shapes the node's peer traffic, but not its API, with queues of queueBytes.
+func (node *Node) LimitBandwidth(downlinkKbits, uplinkKbits, queueBytes int) {
+	node.Network.Helper()
+	node.setFault(faultBandwidth, true)
+	downlinkClass := 1 + 2*(node.groupID-firstGroupID)
+	node.Network.RunScript(fmt.Sprintf(`ip link set lo mtu 1500 gso_max_size 3000
+		tc qdisc show dev lo | grep -q htb || tc qdisc add dev lo root handle 1: htb
+		tc class add dev lo parent 1: classid 1:%[1]d htb rate %[3]dkbit; tc qdisc add dev lo parent 1:%[1]d bfifo limit %[7]d
+		tc class add dev lo parent 1: classid 1:%[2]d htb rate %[4]dkbit; tc qdisc add dev lo parent 1:%[2]d bfifo limit %[7]d
+		nft 'table inet shaping { chain output { type filter hook output priority 10
+			th dport %[5]d meta priority set 1:%[1]d; ct mark %[6]d ct direction reply meta priority set 1:%[1]d
+			th sport %[5]d meta priority set 1:%[2]d; ct mark %[6]d ct direction original meta priority set 1:%[2]d; }; }'`,
+		downlinkClass, downlinkClass+1, downlinkKbits, uplinkKbits, node.Port, node.groupID, queueBytes))
+}
+
+// RemoveBandwidthLimits undoes every LimitBandwidth.
+func (network *Network) RemoveBandwidthLimits() {
+	network.RunScript("tc qdisc delete dev lo root; nft delete table inet shaping")
+	network.Nodes.setFault(faultBandwidth, false)
+}
+
+// ListOutboundNeighbors returns the relays to which the node has opened a connection.
+func (node *Node) ListOutboundNeighbors() Group {
+	sockets := node.Network.RunProgram("ss", "-Htnp", "state", "established")
+	return node.Network.Nodes.Filter(func(other *Node) bool {
+		return regexp.MustCompile(fmt.Sprintf(`:%d\s+users:.*pid=%d,`, other.Port, node.command.Process.Pid)).MatchString(sockets)
+	})
+}
