@@ -98,8 +98,8 @@ func (node *Node) LimitBandwidth(downlinkKbits, uplinkKbits, queueBytes int) {
 		tc class add dev lo parent 1: classid 1:%[1]d htb rate %[3]dkbit; tc qdisc add dev lo parent 1:%[1]d bfifo limit %[7]d
 		tc class add dev lo parent 1: classid 1:%[2]d htb rate %[4]dkbit; tc qdisc add dev lo parent 1:%[2]d bfifo limit %[7]d
 		nft 'table inet shaping { chain output { type filter hook output priority 10
-			th dport %[5]d meta priority set 1:%[1]d; ct mark %[6]d ct direction reply meta priority set 1:%[1]d
-			th sport %[5]d meta priority set 1:%[2]d; ct mark %[6]d ct direction original meta priority set 1:%[2]d; }; }'`,
+			th dport %[5]d meta priority set "1:%[1]d"; ct mark %[6]d ct direction reply meta priority set "1:%[1]d"
+			th sport %[5]d meta priority set "1:%[2]d"; ct mark %[6]d ct direction original meta priority set "1:%[2]d"; }; }'`,
 		downlinkClass, downlinkClass+1, downlinkKbits, uplinkKbits, node.Port, node.groupID, queueBytes))
 }
 
