@@ -1,7 +1,6 @@
 package timing
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/hkdf"
@@ -12,16 +11,17 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/sys/unix"
 
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/lab/runner"
@@ -33,9 +33,9 @@ const heartbeatRate, reportRate = 25_000, 10_000
 // docs/transport.md. It answers probes, and drops cells and path orders, so that
 // the monitor orders as many path probes as it can.
 type mockMembers struct {
-	socket         *net.UDPConn
-	directory      netip.AddrPort
-	sealer, opener cipher.AEAD
+	socket    *net.UDPConn
+	directory netip.AddrPort
+	aead      cipher.AEAD
 }
 
 func startMockMembers(b *testing.B, large *largeNode) *mockMembers {
@@ -54,16 +54,10 @@ func startMockMembers(b *testing.B, large *largeNode) *mockMembers {
 	public, _ := ecdh.X25519().NewPublicKey(directory.Keys.Transport[:])
 	secret, err := private.ECDH(public)
 	requireNoError(b, err)
-	newCipher := func(sender, receiver keys.TransportPublic) cipher.AEAD {
-		key, _ := hkdf.Key(sha256.New, secret, network[:], "treecast datagram key"+string(sender[:])+string(receiver[:]), 16)
-		block, _ := aes.NewCipher(key)
-		aead, _ := cipher.NewGCM(block)
-		return aead
-	}
-	mock := &mockMembers{
-		socket: socket.(*net.UDPConn), directory: directory.Address,
-		sealer: newCipher(own, directory.Keys.Transport), opener: newCipher(directory.Keys.Transport, own),
-	}
+	publicKeys := []string{string(own[:]), string(directory.Keys.Transport[:])}
+	key, _ := hkdf.Key(sha256.New, secret, network[:], "treecast datagram key"+slices.Min(publicKeys)+slices.Max(publicKeys), chacha20poly1305.KeySize)
+	aead, _ := chacha20poly1305.New(key)
+	mock := &mockMembers{socket: socket.(*net.UDPConn), directory: directory.Address, aead: aead}
 	requireNoError(b, mock.socket.SetReadBuffer(4<<20))
 	go mock.answerProbes()
 	go mock.sendUntilClosed(schedule.NewTimetable(large.Roster.Parameters))
@@ -74,7 +68,7 @@ func (mock *mockMembers) sendPacket(from roster.Index, packet wire.Packet) error
 	datagram := append(binary.BigEndian.AppendUint32(make([]byte, 0, 512), wire.Version<<24|uint32(from)), make([]byte, 12)...)
 	_, _ = rand.Read(datagram[4:15])
 	plaintext := wire.AppendPacket(binary.BigEndian.AppendUint16(nil, uint16(packet.Size())), packet)
-	_, err := mock.socket.WriteToUDPAddrPort(mock.sealer.Seal(datagram, datagram[4:16], plaintext, datagram[:4]), mock.directory)
+	_, err := mock.socket.WriteToUDPAddrPort(mock.aead.Seal(datagram, datagram[4:16], plaintext, datagram[:4]), mock.directory)
 	return err
 }
 
@@ -84,7 +78,7 @@ func (mock *mockMembers) answerProbes() {
 		if err != nil {
 			return
 		}
-		plaintext, err := mock.opener.Open(buffer[16:16], buffer[4:16], buffer[16:size], buffer[:4])
+		plaintext, err := mock.aead.Open(buffer[16:16], buffer[4:16], buffer[16:size], buffer[:4])
 		if err != nil {
 			continue
 		}

@@ -280,7 +280,7 @@ func FuzzOpenAuthenticated(f *testing.F) {
 	f.Add([]byte{0, 0, 8, 0, 0, 0, 0, 3, 8, 0, 0, 0})
 	f.Add([]byte{0, 0, 8, 0, 0, 0, 0, 9, 80, 0, 0, 0, 1, 0, 255, 255, 0, 0, 1, 9, 8, 0, 0, 0, 2, 0, 8, 0, 0, 1})
 	sealer := newSealer(network, 1)
-	sealPacket(f, sealer, []byte{1})
+	aead, _ := sealer.keys.getCipher(0)
 	opener := newOpener(network, 0)
 	f.Fuzz(func(t *testing.T, script []byte) {
 		opener.reassembler = newReassembler()
@@ -290,7 +290,7 @@ func FuzzOpenAuthenticated(f *testing.F) {
 			plaintext := make([]byte, lengthSize+max(0, GetLayout(packetSize, 2).getFragmentSize()+int(int16(binary.BigEndian.Uint16(script[4:])))))
 			copy(plaintext, script[2:4])
 			header := []byte{0: wire.Version, 3: 1, nonceOffset: script[0], indexOffset: script[1]}
-			_, packet, _ := opener.Open(startTime, sourceRoute, sealer.ciphers.aead.Seal(bytes.Clone(header), header[nonceOffset:], plaintext, header[:nonceOffset]))
+			_, packet, _ := opener.Open(startTime, sourceRoute, aead.Seal(bytes.Clone(header), header[nonceOffset:], plaintext, header[:nonceOffset]))
 			if packet == nil {
 				continue
 			}
@@ -302,7 +302,7 @@ func FuzzOpenAuthenticated(f *testing.F) {
 	})
 }
 
-// BenchmarkCell alternates between two peers, so each cell expands an AES key.
+// BenchmarkCell alternates between two peers, so each cell needs another key.
 func BenchmarkCell(b *testing.B) {
 	network, packet := newNetwork(b, 4, 1), newPacket(typicalCellSize)
 	b.Run("seal", func(b *testing.B) {
@@ -333,7 +333,7 @@ func BenchmarkCell(b *testing.B) {
 	b.Run("derive_keys", func(b *testing.B) {
 		cache := newSealer(network, 1).keys
 		for b.Loop() {
-			if _, err := cache.deriveKeys(network.Roster.Member(0).Keys.Transport); err != nil {
+			if _, err := cache.deriveKey(network.Roster.Member(0).Keys.Transport); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -1,13 +1,12 @@
 package datagram
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
-	"fmt"
 
 	"github.com/cloudflare/circl/dh/x25519"
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
@@ -19,13 +18,10 @@ const maxCachedPeerCount = 1 << 16
 
 const keyPurpose = "treecast datagram key"
 
-// directionKey is the AES-128 key of one direction between two members.
-type directionKey [16]byte
+// pairKey is the key of both directions between two members. The associated data has the sender, so no datagram can be reflected.
+type pairKey [chacha20poly1305.KeySize]byte
 
-// peerKeys are the keys shared with one peer.
-type peerKeys struct{ send, receive directionKey }
-
-// keyCache derives peerKeys and keeps them in a direct-mapped table without
+// keyCache derives pairKeys and keeps them in a direct-mapped table without
 // pointers.
 type keyCache struct {
 	network keys.NetworkID
@@ -37,7 +33,7 @@ type keyCache struct {
 
 type keyCacheEntry struct {
 	peerPlusOne roster.Index // 0 in an empty entry
-	keys        peerKeys
+	key         pairKey
 }
 
 func newKeyCache(members *roster.Roster, self roster.Index, private keys.TransportPrivate) *keyCache {
@@ -61,58 +57,27 @@ func (cache *keyCache) setRoster(members *roster.Roster) {
 	cache.members, cache.entries = members, entries
 }
 
-func (cache *keyCache) getKeys(peer roster.Index) (peerKeys, error) {
+// getCipher needs no key expansion, which would cost AES-GCM more than a probe's encryption.
+func (cache *keyCache) getCipher(peer roster.Index) (cipher.AEAD, error) {
 	if !cache.members.IsActive(peer) {
-		return peerKeys{}, ErrUnknownMember
+		return nil, ErrUnknownMember
 	}
 	entry := &cache.entries[uint32(peer)%uint32(len(cache.entries))]
 	if entry.peerPlusOne != peer+1 {
-		derived, err := cache.deriveKeys(cache.members.Member(peer).Keys.Transport)
+		derived, err := cache.deriveKey(cache.members.Member(peer).Keys.Transport)
 		if err != nil {
-			return peerKeys{}, err
+			return nil, err
 		}
-		*entry = keyCacheEntry{peerPlusOne: peer + 1, keys: derived}
+		*entry = keyCacheEntry{peerPlusOne: peer + 1, key: pairKey(derived)}
 	}
-	return entry.keys, nil
+	return chacha20poly1305.New(entry.key[:])
 }
 
-func (cache *keyCache) deriveKeys(peer keys.TransportPublic) (derived peerKeys, err error) {
+func (cache *keyCache) deriveKey(peer keys.TransportPublic) ([]byte, error) {
 	var secret x25519.Key
 	if !x25519.Shared(&secret, (*x25519.Key)(&cache.private), (*x25519.Key)(&peer)) {
-		return derived, ErrLowOrderKey
+		return nil, ErrLowOrderKey
 	}
-	if derived.send, err = cache.deriveDirectionKey(secret, cache.public, peer); err != nil {
-		return derived, err
-	}
-	derived.receive, err = cache.deriveDirectionKey(secret, peer, cache.public)
-	return derived, err
-}
-
-func (cache *keyCache) deriveDirectionKey(secret x25519.Key, sender, receiver keys.TransportPublic) (directionKey, error) {
-	info := keyPurpose + string(sender[:]) + string(receiver[:])
-	key, err := hkdf.Key(sha256.New, secret[:], cache.network[:], info, len(directionKey{}))
-	if err != nil {
-		return directionKey{}, fmt.Errorf("derive datagram key: %w", err)
-	}
-	return directionKey(key), nil
-}
-
-// cipherCache keeps the last expanded key, because the datagrams of one packet
-// are usually consecutive.
-type cipherCache struct {
-	key  directionKey
-	aead cipher.AEAD
-}
-
-func (cache *cipherCache) getCipher(key directionKey) (cipher.AEAD, error) {
-	if cache.aead != nil && cache.key == key {
-		return cache.aead, nil
-	}
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		return nil, fmt.Errorf("expand datagram key: %w", err)
-	}
-	cache.key = key
-	cache.aead, err = cipher.NewGCM(block)
-	return cache.aead, err
+	own, other := string(cache.public[:]), string(peer[:])
+	return hkdf.Key(sha256.New, secret[:], cache.network[:], keyPurpose+min(own, other)+max(own, other), len(pairKey{}))
 }

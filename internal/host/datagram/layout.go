@@ -6,7 +6,7 @@
 //	version(1) sender(3) packet ID(11) fragment index(1) | packet size(2) fragment | tag(16)
 //
 // The first part is clear text and the second is encrypted. The packet ID is
-// random, and together with the fragment index it is the AES-GCM nonce.
+// random, and together with the fragment index it is the ChaCha20-Poly1305 nonce.
 package datagram
 
 import "treecast/internal/format/wire"

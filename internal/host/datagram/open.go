@@ -14,7 +14,6 @@ type Opener struct {
 	sealer          *Sealer
 	keys            *keyCache
 	parityFragments int
-	ciphers         cipherCache
 	reassembler     *reassembler
 }
 
@@ -76,11 +75,7 @@ func (opener *Opener) TakeLosses() Losses {
 }
 
 func (opener *Opener) decryptDatagram(sender roster.Index, datagram []byte) ([]byte, error) {
-	shared, err := opener.keys.getKeys(sender)
-	if err != nil {
-		return nil, err
-	}
-	aead, err := opener.ciphers.getCipher(shared.receive)
+	aead, err := opener.keys.getCipher(sender)
 	if err != nil {
 		return nil, err
 	}

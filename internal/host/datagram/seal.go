@@ -16,7 +16,6 @@ type Sealer struct {
 	keys            *keyCache
 	parityFragments int
 
-	ciphers   cipherCache
 	coders    coderCache
 	buffer    []byte
 	fragments [][]byte
@@ -53,11 +52,7 @@ func (sealer *Sealer) SealPadded(to roster.Index, packet []byte) ([]byte, error)
 
 // sealFragments writes sizeField in place of the packet size.
 func (sealer *Sealer) sealFragments(to roster.Index, packet []byte, sizeField int) (datagrams []byte, layout Layout, err error) {
-	shared, err := sealer.keys.getKeys(to)
-	if err != nil {
-		return nil, layout, err
-	}
-	aead, err := sealer.ciphers.getCipher(shared.send)
+	aead, err := sealer.keys.getCipher(to)
 	if err != nil {
 		return nil, layout, err
 	}
