@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/hex"
 	"encoding/json"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -20,17 +21,31 @@ type entryEncoder struct {
 	secondText []byte
 }
 
-// appendEvents appends entries as server-sent events, or a keep-alive comment if
-// there are none.
-func (encoder *entryEncoder) appendEvents(buffer []byte, entries []store.Entry) []byte {
+// eventEncoder reuses a buffer that is small enough to stay in the processor's cache.
+type eventEncoder struct {
+	entryEncoder
+	buffer []byte
+}
+
+// writeEvents sends entries as server-sent events, or idleText if there are none. It reports whether the client is still reading.
+func (encoder *eventEncoder) writeEvents(writer http.ResponseWriter, entries []store.Entry, idleText string) bool {
+	const largeEventSize = 6 << 10
+	buffer := encoder.buffer[:0]
 	if len(entries) == 0 {
-		return append(buffer, ": keep-alive\n\n"...)
+		buffer = append(buffer, idleText...)
 	}
 	for _, entry := range mergeSkips(entries) {
+		if len(buffer)+largeEventSize > writeChunkSize {
+			if !writeBatch(writer, buffer) {
+				return false
+			}
+			buffer = buffer[:0]
+		}
 		buffer = append(append(append(buffer, "id: "...), entry.Cursor...), "\ndata: "...)
 		buffer = append(encoder.appendEntry(buffer, entry), "\n\n"...)
 	}
-	return buffer
+	encoder.buffer = buffer
+	return writeBatch(writer, buffer) && http.NewResponseController(writer).Flush() == nil
 }
 
 // appendListItem appends the entry at index of a JSON array. Package client relies

@@ -163,8 +163,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	writer.Header().Set("X-Accel-Buffering", "no")
 	// Chunked encoding would split each batch into three system calls.
 	writer.Header().Set("Transfer-Encoding", "identity")
-	var buffer []byte
-	var encoder entryEncoder
+	var encoder eventEncoder
 	readNextBatch := handler.batches.readBatch
 	if filter.query.IsEmpty() {
 		readNextBatch = readBatch // The cache would only keep its messages in memory.
@@ -181,11 +180,12 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		hasSkippedEntries = hasSkippedEntries || !filter.isEmpty() && store.CompareCursors(batch.nextCursor, after) > 0
 		after = batch.nextCursor
 		if len(entries) > 0 || !time.Now().Before(keepAliveTime) {
-			if buffer = encoder.appendEvents(buffer[:0], entries); len(entries) == 0 && hasSkippedEntries {
+			idleText := ": keep-alive\n\n"
+			if len(entries) == 0 && hasSkippedEntries {
 				// Without this ID, a reconnection would report the skipped entries as a gap once retention has removed them.
-				buffer, hasSkippedEntries = fmt.Appendf(buffer[:0], "id: %s\n\n", batch.nextCursor), false
+				idleText, hasSkippedEntries = "id: "+batch.nextCursor+"\n\n", false
 			}
-			if !writeBatch(writer, buffer) || http.NewResponseController(writer).Flush() != nil {
+			if !encoder.writeEvents(writer, entries, idleText) {
 				break
 			}
 			keepAliveTime = time.Now().Add(keepAliveInterval)

@@ -265,13 +265,13 @@ func TestIdleStreamStaysOpen(t *testing.T) {
 	})
 }
 
-func BenchmarkAppendEvents(b *testing.B) {
+func BenchmarkAppendEntry(b *testing.B) {
 	entries := []store.Entry{{Cursor: "c", Message: signChannel(b, 1, message.MaxPayloadSize)[0]}}
 	var buffer []byte
 	var encoder entryEncoder
 	b.ReportAllocs()
 	for b.Loop() {
-		buffer = encoder.appendEvents(buffer[:0], entries)
+		buffer = encoder.appendEntry(buffer[:0], entries[0])
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	// largeBatchSize of unsynced entries starts a commit before the commit
 	// interval has passed, which bounds memory while the node catches up.
 	largeBatchSize = 3 * ioBufferSize / 4
+	// writeBufferSize is small enough to stay in the processor's cache.
+	writeBufferSize = 128 << 10
 	// retryInterval is the pause after a failed write.
 	retryInterval = time.Second
 	// commitTimeout is the time after which a commit that has synced nothing counts as failing.
@@ -136,7 +138,7 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 	}
 	index := make([]indexEntry, 0, len(batch))
 	for _, entry := range batch {
-		if len(output)+maxRecordSize > ioBufferSize {
+		if len(output)+maxRecordSize > writeBufferSize {
 			if _, err := log.writer.records.WriteAt(output, offset); err != nil {
 				return 0, err
 			}
