@@ -55,6 +55,7 @@ The [bugs](bugs/README.md) have an index of their own.
 ## The monitor
 
 - [A directory that times its bitmaps](bitmap-timing.md)
+- [Excluding relays by their disputes](disputes.md)
 - [The monitor's failover](monitor-failover.md)
 - [The monitor under the merging tree](monitor-load.md)
 - [Deep trees, and a monitor that removes droppers](relay-monitor.md)

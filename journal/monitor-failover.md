@@ -56,3 +56,14 @@ The first has too few retries and long channels to decide P4 for those. The seco
 
 Among 8 real processes on a loaded host, where every tip needed a token, a desk that restarted just after the monitor was killed had its tip accepted 20 and 24 s after the kill.
 The load of 50,000 members on a monitor that is also a raft follower has not been measured.
+
+## A shorter failover
+
+| Late droppers, 1,000 peers, seed 1, with later bursts than above | p99 |
+|---|---|
+| Before | 29.0 s |
+| With [disputes](disputes.md) | 21.6 s |
+| Nodes also follow the newest checkpoint instead of the one in effect, and the successor starts with an alert and signs after 2 s | 16.8 s |
+
+The directories also replace a monitor whose bitmaps are often late. In the schedule `late-monitor-is-replaced`, 220 trees were charged as split instead of 1,873.
+They bar only the last such monitor, because a slow network could otherwise bar all of them.

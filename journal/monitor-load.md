@@ -67,3 +67,16 @@ about 6 s after the turn, and the alert, the next bitmap and its activation alon
 
 `TestPaceFollowsTheLoadAndTheDirectory` found no fault. At 2,000 peers, a load that rose from 1 to 40 broadcasts a second in a quiet network had a p99 of
 7.2, 5.3, 4.5 and 8.8 s in its first four periods of 5 s, with about 200 broadcasts in each and none refused.
+
+## Beyond 50,000 relays
+
+| Option | Verdict |
+|---|---|
+| Each directory collects the reports of some relays | Not built. Any corrupt directory could then forge reports |
+| A member of each pool bundles its reports | Not built. Colluders would lose a fifth of them |
+| **A report waits for later ones, and the orders have a cap** | Chosen. Nothing changes up to 50,000 relays |
+
+A build that scaled the cap to 1,000 peers received 135 heartbeats a second, which is 27,000 among 200,000 instead of 104,000. The price is time: the droppers of `turn.toml` left after 29 s, and its p99 was 40 s.
+
+The monitor's core alone, with 200,000 mock relays of which a fifth dropped, took 0.25 cores when calm and up to 0.8 in the alert, on a loaded host. Its longest tick took 0.3 s, and the process held 300 MiB.
+That run also showed that ended probes stayed in memory, at 8 MiB a second. No real directory has run at that size.
