@@ -12,20 +12,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"treecast/internal/lab/cost"
 )
 
-const (
-	// outboundLinkCount equals that of a Treecast node.
-	outboundLinkCount = 8
-	callTimeout       = 30 * time.Second
-)
-
-// gossipSubSettings are the choices that a scenario does not make.
-type gossipSubSettings struct {
-	sendsIDontWant bool
-	// environment has NAME=VALUE entries for each node's Go runtime.
-	environment []string
-}
+const callTimeout = 30 * time.Second
 
 // nodeProcess is a child process that serves a Node.
 type nodeProcess struct {
@@ -38,15 +29,15 @@ type nodeProcess struct {
 type cluster []*nodeProcess
 
 // startCluster returns the nodes that it started even with an error. The caller must stop them.
-func startCluster(nodeCount int, settings gossipSubSettings) (cluster, error) {
+func startCluster(nodeCount int, settings Settings) (cluster, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	var nodes cluster
 	for index := range nodeCount {
-		command := exec.Command(executable, "node", fmt.Sprintf("--idontwant=%t", settings.sendsIDontWant))
-		command.Env, command.Stderr = append(os.Environ(), settings.environment...), os.Stderr
+		command := exec.Command(executable, "node")
+		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", fmt.Sprintf("GOGC=%d", settings.GCPercent)), os.Stderr
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
 		if err := errors.Join(inputErr, outputErr); err != nil {
@@ -69,23 +60,37 @@ func (nodes cluster) stop() {
 	}
 }
 
-// connect makes each node dial outboundLinkCount uniformly sampled others. Two
-// nodes that sample each other share one connection.
-func (nodes cluster) connect(ctx context.Context, seed uint64) error {
+// sampleEdges returns pairs of a dialer and a listener. Each node samples dialCount others
+// uniformly, and two nodes that sample each other share one connection.
+func sampleEdges(nodeCount, dialCount int, seed uint64) (edges [][2]int) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	sampled := make([][]int, nodeCount)
+	for index := range sampled {
+		for len(sampled[index]) < min(dialCount, nodeCount-1) {
+			other := random.IntN(nodeCount)
+			if other == index || slices.Contains(sampled[index], other) {
+				continue
+			}
+			if sampled[index] = append(sampled[index], other); !slices.Contains(sampled[other], index) {
+				edges = append(edges, [2]int{index, other})
+			}
+		}
+	}
+	return edges
+}
+
+// connect makes every node join the topic and dial its neighbors.
+func (nodes cluster) connect(ctx context.Context, load cost.Load, settings Settings, seed uint64) error {
 	addresses := make([]string, len(nodes))
 	err := nodes.forEach(func(node *nodeProcess) error {
-		return node.call(ctx, "GetAddress", Empty{}, &addresses[node.index])
+		return node.call(ctx, "Join", JoinRequest{settings, node.index, load}, &addresses[node.index])
 	})
 	if err != nil {
 		return err
 	}
-	random := rand.New(rand.NewPCG(seed, 0))
-	for _, node := range nodes {
-		others := slices.DeleteFunc(random.Perm(len(nodes)), func(index int) bool { return index == node.index })
-		for _, other := range others[:min(outboundLinkCount, len(others))] {
-			if err := node.call(ctx, "Connect", addresses[other], &Empty{}); err != nil {
-				return err
-			}
+	for _, edge := range sampleEdges(len(nodes), settings.DialCount, seed) {
+		if err := nodes[edge[0]].call(ctx, "Connect", addresses[edge[1]], &Empty{}); err != nil {
+			return err
 		}
 	}
 	return nil

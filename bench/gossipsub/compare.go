@@ -1,153 +1,90 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"treecast/internal/lab/cost"
 )
 
-const rowFormat = "%-54s  %s\n"
+const rowFormat = "%-20s  %s\n"
 
-type compareCommand struct{ options }
-
-// roundResult holds the runs of one round.
-type roundResult struct {
-	idleOneTree, extraCover cost
-	// direct is nil if that run is skipped.
-	direct *cost
-	// channels is the adjusted cost at the first size if all broadcasts are in channels.
-	channels cost
-	// sizes is indexed like options.Sizes.
-	sizes []sizeResult
-}
-
-// sizeResult holds the loaded runs at one payload size.
-type sizeResult struct {
-	measured, adjusted cost
-	// gossipSub has, for each figure, the lower of IDONTWANT on and off.
-	gossipSub cost
+type compareCommand struct {
+	Quick bool `help:"Run one round instead of three."`
+	JSON  bool `name:"json" help:"Print the summary last, as one line of JSON."`
+	loadFlags
+	ChannelLength  int           `default:"1" help:"The tips of each Treecast channel. All but the first have a signature."`
+	Rounds         uint          `placeholder:"N" help:"Repetitions of every run (default: 3)."`
+	WarmUp         time.Duration `default:"30s" help:"How long the load runs before the measurement."`
+	Duration       time.Duration `default:"90s" help:"How long to measure."`
+	Tuned          string        `placeholder:"SETTINGS" help:"The settings of the tuned GossipSub, such as 'd=2 dlo=1 dhi=3' (default: the search's result)."`
+	MaxBusyPercent float64       `default:"85" help:"Fail if the cores are busier than this during a run."`
+	DataDir        string        `default:"/var/tmp" help:"Parent of Treecast's temporary data directories, on a disk."`
 }
 
 // Run implements the command.
 func (command *compareCommand) Run(ctx context.Context) error {
-	if err := errors.Join(command.resolve(runtime.NumCPU()), checkDisk(command.DataDir)); err != nil {
+	load, loadErr := command.buildLoad(command.WarmUp, command.Duration)
+	load.ChannelLength = command.ChannelLength
+	defaults, defaultsErr := parseSettings("")
+	tuned, tunedErr := parseSettings(cmp.Or(command.Tuned, tunedSettings))
+	if err := errors.Join(loadErr, defaultsErr, tunedErr, checkDisk(command.DataDir)); err != nil {
 		return err
 	}
-	fmt.Printf("%d nodes on %d cores, %g broadcasts/s for %s; GossipSub with %v\n",
-		command.Nodes, runtime.NumCPU(), command.Rate, command.Duration, command.GossipSubEnv)
-	var rounds []roundResult
-	for number := 1; number <= command.Rounds; number++ {
-		fmt.Printf("\n"+rowFormat, fmt.Sprintf("Round %d of %d", number, command.Rounds), costHeader+"  busy %")
-		round, err := command.runRound(ctx, command.buildWorkload(number))
-		if err != nil {
-			return err
-		}
-		rounds = append(rounds, round)
+	roundCount := cmp.Or(command.Rounds, 3)
+	if command.Quick {
+		roundCount = cmp.Or(command.Rounds, 1)
 	}
-	result := buildSummary(&command.options, rounds)
-	result.print()
+	fmt.Printf("%d nodes on %d cores, %d%% withholding, %d%% offline; %d messages/s of %d bytes for %v after %v\nTuned settings: %v\n",
+		load.NodeCount, runtime.NumCPU(), load.WithholdingPercent, load.OfflinePercent, load.Rate, load.PayloadSize, load.Duration, load.WarmUp, tuned)
+	var runs [systemCount][]result
+	for round := range uint64(roundCount) {
+		fmt.Printf("\n"+rowFormat, fmt.Sprintf("Round %d of %d", round+1, roundCount), resultHeader+"  busy %")
+		for system, run := range [systemCount]func() (result, error){
+			treecastSystem: func() (result, error) { return runTreecast(ctx, load, command.DataDir) },
+			defaultSystem:  func() (result, error) { return runGossipSub(ctx, load, defaults, round) },
+			tunedSystem:    func() (result, error) { return runGossipSub(ctx, load, tuned, round) },
+		} {
+			measured, err := command.measureRun(ctx, systemNames[system], load, run)
+			if err != nil {
+				return fmt.Errorf("%s: %w", systemNames[system], err)
+			}
+			runs[system] = append(runs[system], measured)
+		}
+	}
+	summarized := buildSummary(load, tuned, runs)
+	summarized.print()
 	if command.JSON {
-		return json.NewEncoder(os.Stdout).Encode(result)
+		return json.NewEncoder(os.Stdout).Encode(summarized)
 	}
 	return nil
 }
 
-func (command *compareCommand) runRound(ctx context.Context, load workload) (round roundResult, err error) {
-	idle := load
-	idle.rate, idle.treesPerRound = 0, 1
-	if round.idleOneTree, err = command.measureTreecast(ctx, idle); err != nil {
-		return round, err
-	}
-	if idle.treesPerRound = load.treesPerRound; idle.treesPerRound > 1 {
-		idleAllTrees, err := command.measureTreecast(ctx, idle)
-		if err != nil {
-			return round, err
-		}
-		round.extraCover = computeExtraCover(idleAllTrees, round.idleOneTree)
-	}
-	for _, size := range command.Sizes {
-		sized := load
-		sized.payloadSize = size
-		result, err := command.compareSystems(ctx, sized, round.extraCover)
-		if err != nil {
-			return round, err
-		}
-		round.sizes = append(round.sizes, result)
-	}
-	signed := load
-	signed.hasChannels = true
-	if round.channels, err = command.measureTreecast(ctx, signed); err == nil {
-		round.channels, err = round.channels.subtractCover(round.extraCover)
-	}
-	if err == nil && *command.DirectNodes > 0 {
-		load.nodeCount, load.treesPerRound = *command.DirectNodes, 1
-		round.direct = new(cost)
-		*round.direct, err = command.measureTreecast(ctx, load)
-	}
-	return round, err
-}
-
-func (command *compareCommand) compareSystems(ctx context.Context, load workload, extraCover cost) (result sizeResult, err error) {
-	if result.measured, err = command.measureTreecast(ctx, load); err != nil {
-		return result, err
-	}
-	if result.adjusted, err = result.measured.subtractCover(extraCover); err != nil {
-		return result, err
-	}
-	var variants []cost
-	for _, sendsIDontWant := range []bool{false, true} {
-		label := fmt.Sprintf("GossipSub %d B nodes=%d idontwant=%t", load.payloadSize, load.nodeCount, sendsIDontWant)
-		variant, err := command.measureRun(ctx, label, load, func(ctx context.Context) (cost, error) {
-			return runGossipSub(ctx, load, gossipSubSettings{sendsIDontWant, command.GossipSubEnv})
-		})
-		if err != nil {
-			return result, err
-		}
-		variants = append(variants, variant)
-	}
-	result.gossipSub = combineCosts(variants, slices.Min)
-	return result, nil
-}
-
-func (command *compareCommand) measureTreecast(ctx context.Context, load workload) (cost, error) {
-	traffic := "idle"
-	if load.rate > 0 {
-		traffic = fmt.Sprintf("%d B", load.payloadSize)
-	}
-	if load.hasChannels {
-		traffic += " channels"
-	}
-	label := fmt.Sprintf("Treecast %s nodes=%d trees_per_round=%d", traffic, load.nodeCount, load.treesPerRound)
-	return command.measureRun(ctx, label, load, func(ctx context.Context) (cost, error) { return runTreecast(ctx, load, command.DataDir) })
-}
-
 // measureRun prints the result of run, and fails if the machine was saturated meanwhile or the run did not carry load.
-func (command *compareCommand) measureRun(ctx context.Context, label string, load workload, run func(context.Context) (cost, error)) (cost, error) {
+func (command *compareCommand) measureRun(ctx context.Context, label string, load cost.Load, run func() (result, error)) (result, error) {
 	monitorCtx, stopMonitor := context.WithCancel(ctx)
 	var monitor errgroup.Group
 	var busyPercent float64
 	monitor.Go(func() (err error) {
-		busyPercent, err = monitorUtilization(monitorCtx, command.Duration)
+		busyPercent, err = monitorUtilization(monitorCtx, load.Duration)
 		return err
 	})
-	measured, err := run(ctx)
+	measured, err := run()
 	stopMonitor()
 	if err = errors.Join(err, monitor.Wait()); err != nil {
-		return cost{}, fmt.Errorf("%s, with the cores %.0f%% busy: %w", label, busyPercent, err)
+		return result{}, fmt.Errorf("with the cores %.0f%% busy: %w", busyPercent, err)
 	}
 	fmt.Printf(rowFormat, label, fmt.Sprintf("%s  %6.0f", measured.formatRow(), busyPercent))
 	if busyPercent > command.MaxBusyPercent {
-		return cost{}, fmt.Errorf("%s: the machine was saturated: %.0f%% busy, above --max-busy-percent %g; lower --nodes, --direct-nodes or --rate",
-			label, busyPercent, command.MaxBusyPercent)
+		return result{}, fmt.Errorf("the machine was saturated: %.0f%% busy, above --max-busy-percent %g; lower --nodes or --rate", busyPercent, command.MaxBusyPercent)
 	}
-	if err := load.checkDeliveryRate(measured); err != nil {
-		return cost{}, fmt.Errorf("%s: %w", label, err)
-	}
-	return measured, nil
+	return measured, checkCarriedLoad(load, measured)
 }

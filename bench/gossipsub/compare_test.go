@@ -1,85 +1,66 @@
 package main
 
 import (
-	"context"
+	"encoding/json"
 	"testing"
 	"time"
 
-	"treecast/internal/lab/checker"
+	"treecast/internal/lab/cost"
 )
 
-func TestSubtractCover(t *testing.T) {
-	loaded := cost{CPUUsPerDelivery: 400, IngressPerPayload: 2, CPUPercent: 8, IngressMbitS: 12, UploadMbitS: 12, MaxPSSMiB: 30}
-	extraCover := computeExtraCover(cost{CPUPercent: 3, IngressMbitS: 4, UploadMbitS: 4}, cost{CPUPercent: 1, IngressMbitS: 1, UploadMbitS: 1})
-	expected := cost{CPUUsPerDelivery: 300, IngressPerPayload: 1.5, CPUPercent: 6, IngressMbitS: 9, UploadMbitS: 9, MaxPSSMiB: 30}
-	if adjusted, err := loaded.subtractCover(extraCover); err != nil || adjusted != expected {
-		t.Errorf("got %+v, %v; expected %+v", adjusted, err, expected)
-	}
-	_, err := loaded.subtractCover(cost{CPUPercent: 9})
-	requireError(t, err, "costs more than the loaded run")
-	_, err = loaded.subtractCover(cost{IngressMbitS: 7})
-	requireError(t, err, "ingress is 0.83 per payload byte")
-}
-
 func TestRunFailsUnlessItsIntervalHasTheOfferedDeliveries(t *testing.T) {
-	command := compareCommand{options{Duration: 10 * time.Second, MaxBusyPercent: 100}}
-	load := workload{rate: 200, duration: command.Duration}
-	for expectedError, measured := range map[string]cost{
-		"":                       {CPUPercent: 20.77, CPUUsPerDelivery: 1010},
-		"has 102.9 deliveries/s": {CPUPercent: 15.47, CPUUsPerDelivery: 1503},
-		"has 300.0 deliveries/s": {CPUPercent: 30, CPUUsPerDelivery: 1000},
-		"has 0.0 deliveries/s":   {CPUPercent: 1},
+	command, load := compareCommand{MaxBusyPercent: 100}, cost.Load{Rate: 200, Duration: 10 * time.Second}
+	for expectedError, measured := range map[string]result{
+		"":                         {DeliveryRate: 205.6, DeliveredPercent: 100},
+		"has 102.9 deliveries/s":   {DeliveryRate: 102.9, DeliveredPercent: 100},
+		"has 300.0 deliveries/s":   {DeliveryRate: 300, DeliveredPercent: 100},
+		"has 0.0 deliveries/s":     {DeliveredPercent: 100},
+		"98.90% of the deliveries": {DeliveryRate: 200, DeliveredPercent: 98.9},
 	} {
-		_, err := command.measureRun(t.Context(), "mock", load, func(context.Context) (cost, error) { return measured, nil })
+		_, err := command.measureRun(t.Context(), "mock", load, func() (result, error) { return measured, nil })
 		requireError(t, err, expectedError)
 	}
 }
 
-func TestMeasurementFollowsTheRampUp(t *testing.T) {
-	load := workload{nodeCount: 40, treesPerRound: 1, rate: 10, payloadSize: 200, rampUp: rampUpDuration, duration: 3 * time.Second, seed: 1}
-	plan, err := load.buildPlan()
-	if err != nil {
-		t.Fatal(err)
+func TestSummaryPairsRunsOfOneRound(t *testing.T) {
+	buildResults := func(ingress float64, cpuValues ...float64) (results []result) {
+		for _, cpu := range cpuValues {
+			results = append(results, result{CPUUsPerDelivery: cpu, IngressPerPayload: ingress})
+		}
+		return results
 	}
-	if plan.MeasureFrom < load.rampUp || plan.MeasureUntil-plan.MeasureFrom != load.duration {
-		t.Errorf("the interval is from %v to %v; expected %v after the ramp-up", plan.MeasureFrom, plan.MeasureUntil, load.duration)
-	}
-}
-
-func TestCompareCostsPairsRunsOfOneRound(t *testing.T) {
-	buildCosts := func(values ...float64) []cost {
-		return mapSlice(values, func(value float64) cost { return cost{CPUUsPerDelivery: value, IngressPerPayload: 1} })
-	}
-	expected := ratios{CPU: 0.2, Ingress: 1, WorstCPU: 0.5, WorstIngress: 1}
-	if actual := compareCosts(buildCosts(10, 40, 25), buildCosts(100, 200, 50)).ratios; actual != expected {
-		t.Errorf("got %+v; expected %+v", actual, expected)
-	}
-}
-
-func TestExtractCostRefusesInvalidRuns(t *testing.T) {
-	for expectedError, report := range map[string]checker.Report{
-		"799 deliveries":        {Peers: 8, Outcomes: checker.Outcomes{Submitted: 100, Accepted: 100}, Deliveries: 799},
-		"90 of 100 submissions": {Peers: 8, Outcomes: checker.Outcomes{Submitted: 100, Accepted: 90}, Deliveries: 720},
-		"lacks":                 {Peers: 8, Outcomes: checker.Outcomes{Submitted: 100, Accepted: 100}, Deliveries: 800},
+	encoded, err := json.Marshal(buildSummary(cost.Load{}, requireSettings(t, tunedSettings), [systemCount][]result{
+		treecastSystem: buildResults(2, 10, 40, 25), defaultSystem: buildResults(8, 100, 200, 50), tunedSystem: buildResults(1, 10, 10, 50),
+	}))
+	requireError(t, err, "")
+	var fields map[string]any
+	requireError(t, json.Unmarshal(encoded, &fields), "")
+	for name, expected := range map[string]float64{
+		"cpu_ratio": 0.2, "cpu_ratio_worst": 0.5, "ingress_ratio": 0.25, "tuned_cpu_ratio": 1, "tuned_cpu_ratio_worst": 4, "tuned_ingress_ratio": 2,
 	} {
-		_, err := extractCost(report)
-		requireError(t, err, expectedError)
-	}
-}
-
-func TestDefaultsFollowCoreCount(t *testing.T) {
-	type choice struct {
-		nodeCount, treesPerRound, directNodeCount int
-		rate                                      float64
-	}
-	for coreCount, expected := range map[int]choice{2: {40, 2, 55, 25}, 8: {40, 6, 220, 100}, 32: {80, 6, 440, 200}, 200: {500, 1, 0, 200}} {
-		var resolved options
-		requireError(t, resolved.resolve(coreCount), "")
-		if actual := (choice{resolved.Nodes, resolved.buildWorkload(1).treesPerRound, *resolved.DirectNodes, resolved.Rate}); actual != expected {
-			t.Errorf("%d cores: got %+v; expected %+v", coreCount, actual, expected)
+		if fields[name] != expected {
+			t.Errorf("%s is %v; expected %v", name, fields[name], expected)
 		}
 	}
-	requireError(t, (&options{Sizes: []int{5000}}).resolve(8), "payload_size")
+}
+
+func TestSearchSelectsCheapestSettingsWithSufficientReach(t *testing.T) {
+	mock := evaluator{
+		measureCosts: func(candidates []Settings) (results []result, _ error) {
+			for _, settings := range candidates {
+				results = append(results, result{CPUUsPerDelivery: float64(settings.DialCount), DeliveredPercent: float64(min(100, 50*settings.DialCount))})
+			}
+			return results, nil
+		},
+		checkReach: func(settings Settings) (bool, error) { return settings.DialCount != 2, nil },
+	}
+	selected, err := mock.selectCheapest(requireSettings(t, "id=8"), []string{"dials=4", "dials=1", "dials=3", "dials=2"})
+	requireError(t, err, "")
+	if expected := requireSettings(t, "id=8 dials=3"); selected != expected {
+		t.Errorf("got %q; expected %q", selected, expected)
+	}
+	_, err = mock.selectCheapest(requireSettings(t, "dials=2"), []string{"dials=1"})
+	requireError(t, err, "none of 2 settings")
 }
 
 func TestFindPeakUtilizationAveragesOverWindow(t *testing.T) {

@@ -2,17 +2,21 @@ package main
 
 import (
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
+
+	"treecast/internal/lab/cost"
 )
 
-// The factors by which the direct run's ratios may exceed the adjusted ones
-// without a warning. Byte counts vary far less than CPU times.
+// The systems of a round, in the order of their runs.
 const (
-	maxDirectCPUFactor     = 1.2
-	maxDirectIngressFactor = 1.05
+	treecastSystem = iota
+	defaultSystem
+	tunedSystem
+	systemCount
 )
+
+var systemNames = [systemCount]string{"Treecast", "GossipSub, default", "GossipSub, tuned"}
 
 // ratios are Treecast's figures over GossipSub's. Each is taken within a round,
 // because a machine's speed drifts. CPU and Ingress are the medians of the rounds.
@@ -23,111 +27,64 @@ type ratios struct {
 	WorstIngress float64 `json:"ingress_ratio_worst"`
 }
 
-// comparison is one Treecast figure and its ratios.
-type comparison struct {
-	ratios
-	cost
+// tunedRatios are the ratios against the tuned settings.
+type tunedRatios struct {
+	CPU          float64 `json:"tuned_cpu_ratio"`
+	Ingress      float64 `json:"tuned_ingress_ratio"`
+	WorstCPU     float64 `json:"tuned_cpu_ratio_worst"`
+	WorstIngress float64 `json:"tuned_ingress_ratio_worst"`
 }
 
-type sizeSummary struct {
-	PayloadSize int        `json:"payload_size"`
-	GossipSub   cost       `json:"gossipsub"`
-	Measured    comparison `json:"measured"`
-	Adjusted    comparison `json:"adjusted"`
-	// Channels is adjusted, and nil except at the first size.
-	Channels *comparison `json:"channels,omitempty"`
-	// Direct is nil except at the first size, and if that run is skipped.
-	Direct *comparison `json:"direct,omitempty"`
-}
-
-// summary is the output of --json. Every cost is the median of the rounds.
+// summary is the output of --json. Every result has the medians of the rounds.
 type summary struct {
-	// ratios are the adjusted ones at the first size.
 	ratios
-	Cores         int           `json:"cores"`
-	Nodes         int           `json:"nodes"`
-	DirectNodes   int           `json:"direct_nodes"`
-	TreesPerRound int           `json:"trees_per_round"`
-	Rate          float64       `json:"rate"`
-	DurationS     float64       `json:"duration_s"`
-	Rounds        int           `json:"rounds"`
-	Idle          cost          `json:"idle"`
-	ExtraCover    cost          `json:"extra_cover"`
-	Sizes         []sizeSummary `json:"sizes"`
+	tunedRatios
+	Treecast           result  `json:"treecast"`
+	GossipSub          result  `json:"gossipsub"`
+	TunedGossipSub     result  `json:"tuned_gossipsub"`
+	TunedSettings      string  `json:"tuned_settings"`
+	Cores              int     `json:"cores"`
+	Nodes              int     `json:"nodes"`
+	WithholdingPercent int     `json:"withholding_percent"`
+	OfflinePercent     int     `json:"offline_percent"`
+	Rate               int     `json:"rate"`
+	PayloadSize        int     `json:"payload_size"`
+	ChannelLength      int     `json:"channel_length"`
+	DurationS          float64 `json:"duration_s"`
+	Rounds             int     `json:"rounds"`
 }
 
-func buildSummary(options *options, rounds []roundResult) summary {
-	result := summary{
-		Cores: runtime.NumCPU(), Nodes: options.Nodes, DirectNodes: *options.DirectNodes, TreesPerRound: options.buildWorkload(1).treesPerRound,
-		Rate: options.Rate, DurationS: options.Duration.Seconds(), Rounds: len(rounds),
-		Idle:       summarizeCosts(mapSlice(rounds, func(round roundResult) cost { return round.idleOneTree })),
-		ExtraCover: summarizeCosts(mapSlice(rounds, func(round roundResult) cost { return round.extraCover })),
+func buildSummary(load cost.Load, tuned Settings, runs [systemCount][]result) summary {
+	return summary{
+		ratios:      computeRatios(runs[treecastSystem], runs[defaultSystem]),
+		tunedRatios: tunedRatios(computeRatios(runs[treecastSystem], runs[tunedSystem])),
+		Treecast:    computeMedianResult(runs[treecastSystem]), GossipSub: computeMedianResult(runs[defaultSystem]),
+		TunedGossipSub: computeMedianResult(runs[tunedSystem]), TunedSettings: tuned.String(),
+		Cores: runtime.NumCPU(), Nodes: load.NodeCount, WithholdingPercent: load.WithholdingPercent, OfflinePercent: load.OfflinePercent,
+		Rate: load.Rate, PayloadSize: load.PayloadSize, ChannelLength: load.ChannelLength, DurationS: load.Duration.Seconds(), Rounds: len(runs[treecastSystem]),
 	}
-	for index, size := range options.Sizes {
-		gossipSub := mapSlice(rounds, func(round roundResult) cost { return round.sizes[index].gossipSub })
-		entry := sizeSummary{
-			PayloadSize: size, GossipSub: summarizeCosts(gossipSub),
-			Measured: compareCosts(mapSlice(rounds, func(round roundResult) cost { return round.sizes[index].measured }), gossipSub),
-			Adjusted: compareCosts(mapSlice(rounds, func(round roundResult) cost { return round.sizes[index].adjusted }), gossipSub),
-		}
-		if index == 0 {
-			entry.Channels = new(compareCosts(mapSlice(rounds, func(round roundResult) cost { return round.channels }), gossipSub))
-		}
-		if index == 0 && rounds[0].direct != nil {
-			entry.Direct = new(compareCosts(mapSlice(rounds, func(round roundResult) cost { return *round.direct }), gossipSub))
-		}
-		result.Sizes = append(result.Sizes, entry)
-	}
-	result.ratios = result.Sizes[0].Adjusted.ratios
-	return result
 }
 
-func summarizeCosts(costs []cost) cost {
-	return combineCosts(costs, func(values []float64) float64 { return roundFigure(computeMedian(values)) })
-}
-
-// compareCosts takes one cost per round for each system.
-func compareCosts(treecast, gossipSub []cost) comparison {
+// computeRatios takes one result per round for each system.
+func computeRatios(treecast, gossipSub []result) ratios {
 	var cpuRatios, ingressRatios []float64
 	for index, run := range treecast {
 		cpuRatios = append(cpuRatios, run.CPUUsPerDelivery/gossipSub[index].CPUUsPerDelivery)
 		ingressRatios = append(ingressRatios, run.IngressPerPayload/gossipSub[index].IngressPerPayload)
 	}
-	return comparison{
-		ratios{
-			CPU: roundFigure(computeMedian(cpuRatios)), Ingress: roundFigure(computeMedian(ingressRatios)),
-			WorstCPU: roundFigure(slices.Max(cpuRatios)), WorstIngress: roundFigure(slices.Max(ingressRatios)),
-		},
-		summarizeCosts(treecast),
+	return ratios{
+		CPU: computeMedian(cpuRatios), Ingress: computeMedian(ingressRatios),
+		WorstCPU: roundFigure(slices.Max(cpuRatios)), WorstIngress: roundFigure(slices.Max(ingressRatios)),
 	}
 }
 
-func roundFigure(value float64) float64 { return math.Round(value*1e4) / 1e4 }
+func (summary summary) print() {
+	fmt.Printf("\n"+rowFormat, "Medians", resultHeader+"  CPU ratio (worst)  ingress ratio (worst)")
+	fmt.Printf(rowFormat, systemNames[treecastSystem], summary.Treecast.formatRow())
+	fmt.Printf(rowFormat, systemNames[defaultSystem], summary.GossipSub.formatRow()+formatRatios(summary.ratios))
+	fmt.Printf(rowFormat, systemNames[tunedSystem], summary.TunedGossipSub.formatRow()+formatRatios(ratios(summary.tunedRatios)))
+}
 
-func (result summary) print() {
-	fmt.Printf("\n"+rowFormat, "Medians", costHeader+"  CPU ratio (worst)  ingress ratio (worst)")
-	fmt.Printf(rowFormat, "Treecast idle, one tree per round", result.Idle.formatRow())
-	fmt.Printf(rowFormat, fmt.Sprintf("Extra cover of trees_per_round=%d", result.TreesPerRound), result.ExtraCover.formatRow())
-	for _, size := range result.Sizes {
-		printComparison := func(label string, entry comparison) {
-			fmt.Printf(rowFormat, fmt.Sprintf("Treecast %d B, %s", size.PayloadSize, label),
-				fmt.Sprintf("%s  %9.3f (%.3f)  %13.3f (%.3f)", entry.formatRow(), entry.CPU, entry.WorstCPU, entry.Ingress, entry.WorstIngress))
-		}
-		fmt.Printf(rowFormat, fmt.Sprintf("GossipSub %d B, the better setting", size.PayloadSize), size.GossipSub.formatRow())
-		printComparison("measured", size.Measured)
-		printComparison("adjusted to one tree", size.Adjusted)
-		if size.Channels != nil {
-			printComparison("adjusted, in channels", *size.Channels)
-		}
-		if size.Direct != nil {
-			printComparison(fmt.Sprintf("direct on %d nodes", result.DirectNodes), *size.Direct)
-		}
-	}
-	switch direct := result.Sizes[0].Direct; {
-	case direct == nil && result.TreesPerRound > 1:
-		fmt.Println("Note: no direct run has checked the adjusted figures.")
-	case direct != nil && (direct.CPU > maxDirectCPUFactor*result.CPU || direct.Ingress > maxDirectIngressFactor*result.Ingress):
-		fmt.Printf("WARNING: the direct run does not confirm the adjusted ratios (CPU %.3f against %.3f, ingress %.3f against %.3f). Quote both.\n",
-			direct.CPU, result.CPU, direct.Ingress, result.Ingress)
-	}
+func formatRatios(values ratios) string {
+	return fmt.Sprintf("  %9.3f (%.3f)  %13.3f (%.3f)", values.CPU, values.WorstCPU, values.Ingress, values.WorstIngress)
 }

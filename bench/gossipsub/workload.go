@@ -5,94 +5,56 @@ import (
 	"math"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/roster"
-	"treecast/internal/host/config"
-	"treecast/internal/lab/scenario"
+	"treecast/internal/lab/cost"
 )
 
-// workload describes one run of either system. A rate of 0 is an idle network.
-type workload struct {
-	nodeCount     int
-	treesPerRound int
-	rate          float64
-	payloadSize   int
-	// The load lasts for rampUp and then for duration, which alone is measured.
-	rampUp, duration time.Duration
-	seed             int
-	// hasChannels puts every broadcast into a channel of channelLength.
-	hasChannels bool
+// rateTolerance is the share by which the deliveries of a measurement interval may differ from
+// the offered load, apart from the messages that are in flight at its ends.
+const rateTolerance = 0.03
+
+// roundDuration separates the releases of both systems.
+var roundDuration = schedule.NewTimetable(roster.NewDefaultParameters(cost.MemberCount)).RoundDuration()
+
+type faultFlags struct {
+	Withholding int `default:"20" placeholder:"PERCENT" help:"The share of the nodes that download and pass nothing on (default: ${default})."`
+	Offline     int `default:"10" placeholder:"PERCENT" help:"The share of the nodes that are killed when the load starts (default: ${default})."`
 }
 
-const (
-	// referenceMemberCount selects the default parameters, because a small network has
-	// a shallower tree.
-	referenceMemberCount = 50_000
-	// With channelLength, seven of eight messages have a signature. Longer channels
-	// would not reach their rate within a run.
-	channelLength = 8
-)
-
-// The upload limit grows with the cover, so that the extra cover of a small
-// network does not starve gossip. GossipSub has no limit.
-const scenarioFormat = `peers = %d
-seed = %d
-measure_after_s = %f
-
-[parameters]
-%s
-[network]
-uplink_mbit = %d
-
-[[phase]]
-duration_s = %f
-rate = %f
-payload_size = %d
-channel_share = %d
-channel_length = %d
-`
-
-func (load workload) formatScenario() []byte {
-	parameters := roster.NewDefaultParameters(referenceMemberCount)
-	parameters.TreesPerRound = uint32(load.treesPerRound)
-	encoded, _ := toml.Marshal(parameters) // It holds only numbers.
-	channelShare := 0
-	if load.hasChannels {
-		channelShare = 1
-	}
-	return fmt.Appendf(nil, scenarioFormat, load.nodeCount, load.seed, load.rampUp.Seconds(), encoded, load.treesPerRound*config.DefaultUploadMbitsPerSecond,
-		(load.rampUp + load.duration).Seconds(), load.rate, load.payloadSize, channelShare, channelLength)
+// loadFlags describe a run on real processes.
+type loadFlags struct {
+	Nodes int `default:"48" help:"The number of node processes."`
+	Rate  int `default:"200" help:"Messages per second."`
+	Size  int `default:"4096" help:"The bytes of each payload."`
+	faultFlags
 }
 
-func (load workload) buildPlan() (*scenario.Plan, error) {
-	parsed, err := scenario.Parse(load.formatScenario(), scenario.Overrides{})
-	if err != nil {
-		return nil, err
+func (flags loadFlags) buildLoad(warmUp, duration time.Duration) (cost.Load, error) {
+	if flags.Rate < 1 {
+		return cost.Load{}, fmt.Errorf("--rate is %d; expected at least 1", flags.Rate)
 	}
-	return parsed.Expand()
+	load := cost.Load{
+		NodeCount: flags.Nodes, WithholdingPercent: flags.Withholding, OfflinePercent: flags.Offline,
+		Rate: flags.Rate, PayloadSize: flags.Size, ChannelLength: 1, WarmUp: warmUp, Duration: duration,
+	}
+	return load, load.Validate()
 }
 
-// The deliveries of a measurement interval may differ from the offered load by rateTolerance
-// plus three standard deviations of the arrivals, and never by more than maxRateTolerance.
-const (
-	rateTolerance    = 0.05
-	maxRateTolerance = 0.3
-)
+func countMessages(load cost.Load) int {
+	_, until := load.GetMeasuredInterval()
+	return load.CountDueTips(until)
+}
 
-// checkDeliveryRate returns an error unless measured describes the rate of load. Otherwise its fixed
-// costs would be divided among the wrong number of deliveries.
-func (load workload) checkDeliveryRate(measured cost) error {
-	if load.rate == 0 {
-		return nil
+// checkCarriedLoad returns an error unless measured describes the rate of load. Otherwise
+// its fixed costs would be divided among the wrong number of deliveries.
+func checkCarriedLoad(load cost.Load, measured result) error {
+	if measured.DeliveredPercent < requiredReachPercent {
+		return fmt.Errorf("%.2f%% of the deliveries were made within %v; expected at least %d%%", measured.DeliveredPercent, deliveryTimeout, requiredReachPercent)
 	}
-	arrivalCount := load.rate * load.duration.Seconds()
-	if load.hasChannels {
-		arrivalCount /= channelLength
-	}
-	tolerance := min(rateTolerance+3/math.Sqrt(arrivalCount), maxRateTolerance)
-	if rate := measured.computeDeliveryRate(); math.Abs(rate/load.rate-1) > tolerance {
-		return fmt.Errorf("the measurement interval has %.1f deliveries/s per node; expected %g within %.0f%%", rate, load.rate, 100*tolerance)
+	tolerance := rateTolerance + (roundDuration.Seconds()+measured.MedianLatencyS)/load.Duration.Seconds()
+	if math.Abs(measured.DeliveryRate/float64(load.Rate)-1) > tolerance {
+		return fmt.Errorf("the measurement interval has %.1f deliveries/s per node; expected %d within %.0f%%", measured.DeliveryRate, load.Rate, 100*tolerance)
 	}
 	return nil
 }
