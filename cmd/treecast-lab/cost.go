@@ -14,6 +14,8 @@ type costCommand struct {
 	Rate          int           `default:"200" help:"Tips per second, or 0 for an idle network."`
 	Size          int           `default:"4096" help:"The bytes of each payload."`
 	ChannelLength int           `default:"1" help:"The tips of each channel. All but the first have a signature."`
+	Withholding   int           `placeholder:"PERCENT" help:"The share of the nodes that have the behavior drop."`
+	Offline       int           `placeholder:"PERCENT" help:"The share of the nodes that are killed when the load starts."`
 	WarmUp        time.Duration `default:"10s" help:"How long the load runs before the measurement."`
 	Duration      time.Duration `default:"2m" help:"How long to measure."`
 	RetentionMiB  uint32        `default:"64" name:"retention-mib" help:"The size limit of each node's log."`
@@ -26,7 +28,7 @@ func (command *costCommand) Run(ctx context.Context) (err error) {
 	options := cost.Options{
 		Load: cost.Load{
 			NodeCount: command.Nodes, Rate: command.Rate, PayloadSize: command.Size, ChannelLength: command.ChannelLength,
-			WarmUp: command.WarmUp, Duration: command.Duration,
+			WarmUp: command.WarmUp, Duration: command.Duration, WithholdingPercent: command.Withholding, OfflinePercent: command.Offline,
 		},
 		Directory: command.DataDir, RetentionBytes: int64(command.RetentionMiB) << 20, UploadMbitsPerSecond: command.UploadMbits, Progress: os.Stderr,
 	}

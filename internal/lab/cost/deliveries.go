@@ -9,7 +9,7 @@ import (
 	"treecast/client"
 )
 
-// ledger checks that every node delivers every tip once, intact and in channel order. It is safe for concurrent use.
+// ledger checks that every honest node delivers every tip once, intact and in channel order. It is safe for concurrent use.
 type ledger struct {
 	load Load
 
@@ -34,17 +34,17 @@ type readerRecord struct {
 }
 
 func newLedger(load Load) *ledger {
-	_, until := load.getMeasuredInterval()
-	tipCount := load.countDueTips(until)
-	created := &ledger{load: load, tips: make([]tipRecord, tipCount), missingCount: tipCount * load.NodeCount}
-	for range load.NodeCount {
+	_, until := load.GetMeasuredInterval()
+	tipCount := load.CountDueTips(until)
+	created := &ledger{load: load, tips: make([]tipRecord, tipCount), missingCount: tipCount * load.CountHonestNodes()}
+	for range load.CountHonestNodes() {
 		created.readers = append(created.readers, readerRecord{isDelivered: make([]bool, tipCount), lastSequences: map[string]uint32{}})
 	}
 	return created
 }
 
 func (ledger *ledger) recordDelivery(nodeIndex int, entry client.Entry, now time.Time) error {
-	number, releaseTime, isIntact := ledger.load.parsePayload(entry.Payload, len(ledger.tips))
+	number, releaseTime, isIntact := ledger.load.ParsePayload(entry.Payload, len(ledger.tips))
 	if entry.Gap != nil {
 		return fmt.Errorf("delivered a gap of kind %q", entry.Gap.Kind)
 	} else if !isIntact {
@@ -68,7 +68,7 @@ func (ledger *ledger) recordDelivery(nodeIndex int, entry client.Entry, now time
 	reader.deliveryCount++
 	tip.deliveryCount++
 	ledger.missingCount--
-	if from, _ := ledger.load.getMeasuredInterval(); tip.deliveryCount == (99*ledger.load.NodeCount+99)/100 && releaseTime.After(from) {
+	if from, _ := ledger.load.GetMeasuredInterval(); tip.deliveryCount == (99*ledger.load.CountHonestNodes()+99)/100 && releaseTime.After(from) {
 		ledger.latencies = append(ledger.latencies, now.Sub(releaseTime))
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 func TestLedgerRejectsWrongDeliveries(t *testing.T) {
 	load := Load{NodeCount: 2, Rate: 2, PayloadSize: 32, ChannelLength: 2, Duration: time.Second, Start: time.Unix(1, 0)}
 	newEntry := func(number int, id string, sequence uint32) client.Entry {
-		return client.Entry{ID: id, Tag: "tag", Sequence: sequence, Payload: load.appendPayload(nil, number, load.Start)}
+		return client.Entry{ID: id, Tag: "tag", Sequence: sequence, Payload: load.AppendPayload(nil, number, load.Start)}
 	}
 	changed := newEntry(1, "second", 2)
 	changed.Payload[20]++

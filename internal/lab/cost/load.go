@@ -1,6 +1,6 @@
 // Package cost measures what a node of a large network costs, on a few dozen processes of the
 // product's daemon. So few desks cannot submit the load of a large network, so each node
-// releases its share directly, as a leaf does. The cover is thinned as among memberCount members.
+// releases its share directly, as a leaf does. The cover is thinned as among MemberCount members.
 package cost
 
 import (
@@ -11,19 +11,23 @@ import (
 	"sync"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 )
 
 const (
-	memberCount = 50_000
+	MemberCount = 50_000
 	// payloadHeaderSize holds a tip's number and its release time.
 	payloadHeaderSize = 16
 	fillerOffsetCount = 1 << 12
 )
 
-// Load describes the tips of a run. Node i releases those whose number modulo NodeCount is i.
+// Load describes the tips and the faults of a run. The honest nodes have the lowest indexes, and the
+// offline nodes the highest. Node i releases the tips whose number modulo CountHonestNodes is i.
 type Load struct {
 	NodeCount int
+	// WithholdingPercent of the nodes download and pass nothing on. OfflinePercent are killed at Start.
+	WithholdingPercent, OfflinePercent int
 	// Rate is in tips per second, and 0 for an idle network.
 	Rate        int
 	PayloadSize int
@@ -35,17 +39,38 @@ type Load struct {
 	Start time.Time
 }
 
-// countDueTips returns the number of tips that all nodes have to release by now.
-func (load Load) countDueTips(now time.Time) int {
+// CountOnlineNodes returns the number of nodes that run after Start.
+func (load Load) CountOnlineNodes() int {
+	return load.NodeCount - (load.NodeCount*load.OfflinePercent+99)/100
+}
+
+// CountHonestNodes returns the number of online nodes that do not withhold.
+func (load Load) CountHonestNodes() int {
+	return load.CountOnlineNodes() - (load.NodeCount*load.WithholdingPercent+99)/100
+}
+
+// IsWithholding reports whether a node withholds.
+func (load Load) IsWithholding(nodeIndex int) bool {
+	return nodeIndex >= load.CountHonestNodes() && nodeIndex < load.CountOnlineNodes()
+}
+
+// CountDueTips returns the number of tips that all nodes have to release by now.
+func (load Load) CountDueTips(now time.Time) int {
 	return int(min(now.Sub(load.Start), load.WarmUp+load.Duration).Seconds() * float64(load.Rate))
 }
 
-func (load Load) getMeasuredInterval() (from, until time.Time) {
+// GetMeasuredInterval returns the times between which costs are counted.
+func (load Load) GetMeasuredInterval() (from, until time.Time) {
 	return load.Start.Add(load.WarmUp), load.Start.Add(load.WarmUp + load.Duration)
 }
 
-func (load Load) validate() error {
+// Validate returns an error if a field is out of range.
+func (load Load) Validate() error {
 	switch {
+	case load.WithholdingPercent < 0 || load.OfflinePercent < 0:
+		return fmt.Errorf("%d%% of the nodes withhold and %d%% are offline; expected at least 0", load.WithholdingPercent, load.OfflinePercent)
+	case load.CountHonestNodes() <= chain.MaxDirectoryCount:
+		return fmt.Errorf("%d of %d nodes are honest and online; expected more than %d", load.CountHonestNodes(), load.NodeCount, chain.MaxDirectoryCount)
 	case load.PayloadSize < payloadHeaderSize || load.PayloadSize > message.MaxPayloadSize:
 		return fmt.Errorf("the payload size is %d; expected %d to %d", load.PayloadSize, payloadHeaderSize, message.MaxPayloadSize)
 	case load.Rate < 0 || load.ChannelLength < 1:
@@ -67,14 +92,15 @@ func (load Load) getFiller(number int) []byte {
 	return getFillerBytes()[number%fillerOffsetCount:][:load.PayloadSize-payloadHeaderSize]
 }
 
-func (load Load) appendPayload(payload []byte, number int, releaseTime time.Time) []byte {
+// AppendPayload appends the payload of a tip.
+func (load Load) AppendPayload(payload []byte, number int, releaseTime time.Time) []byte {
 	payload = binary.BigEndian.AppendUint64(payload, uint64(number))
 	payload = binary.BigEndian.AppendUint64(payload, uint64(releaseTime.UnixNano()))
 	return append(payload, load.getFiller(number)...)
 }
 
-// parsePayload is the inverse of appendPayload, for numbers below tipCount.
-func (load Load) parsePayload(payload []byte, tipCount int) (number int, releaseTime time.Time, isIntact bool) {
+// ParsePayload is the inverse of AppendPayload, for numbers below tipCount.
+func (load Load) ParsePayload(payload []byte, tipCount int) (number int, releaseTime time.Time, isIntact bool) {
 	if len(payload) != load.PayloadSize || binary.BigEndian.Uint64(payload) >= uint64(tipCount) {
 		return 0, time.Time{}, false
 	}

@@ -21,6 +21,8 @@ import (
 	"treecast/internal/host/desk"
 	"treecast/internal/host/tuning"
 	"treecast/internal/host/wait"
+	"treecast/internal/lab/adversary"
+	"treecast/internal/lab/scenario"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 	channelSpacingSeconds = 5
 	// allocationsSuffix is appended to the path of a node's configuration file.
 	allocationsSuffix = ".allocations"
+	// withholdingVariable is set in the environment of a node that withholds.
+	withholdingVariable = "TREECAST_LAB_WITHHOLDING"
 )
 
 // allocations counts what a process has allocated on the heap.
@@ -47,7 +51,10 @@ func RunNode(parent context.Context, configFile string, input io.Reader) error {
 	err := desk.Run(ctx, configFile, daemon.Options{
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		WrapCore: func(unused node.Core, config node.Config) node.Core {
-			config.Roster = config.Roster.SimulateThinning(memberCount)
+			config.Roster = config.Roster.SimulateThinning(MemberCount)
+			if os.Getenv(withholdingVariable) != "" {
+				return wrapInDropper(node.New(config, unused.NextTick()), config)
+			}
 			return &injector{
 				Node: node.New(config, unused.NextTick()), load: &load, fail: fail, nextNumber: int(config.Self),
 				network: config.Roster.NetworkID(), timetable: schedule.NewTimetable(config.Roster.Parameters), channels: map[int]*channel{},
@@ -60,6 +67,13 @@ func RunNode(parent context.Context, configFile string, input io.Reader) error {
 	return err
 }
 
+func wrapInDropper(core node.Core, config node.Config) node.Core {
+	isColluder := make([]bool, config.Roster.MemberCount())
+	isColluder[config.Self] = true
+	coalition, _ := adversary.New(adversary.Config{Settings: scenario.Adversary{Behavior: scenario.BehaviorDrop}, IsColluder: isColluder}) // The behavior exists.
+	return coalition.WrapCore(core, config)
+}
+
 // followLoad publishes the Load on input, and writes the allocations of its measured interval to outputFile.
 func followLoad(ctx context.Context, input io.Reader, published *atomic.Pointer[Load], outputFile string) error {
 	var load Load
@@ -67,7 +81,7 @@ func followLoad(ctx context.Context, input io.Reader, published *atomic.Pointer[
 		return err
 	}
 	published.Store(&load)
-	from, until := load.getMeasuredInterval()
+	from, until := load.GetMeasuredInterval()
 	first, last := readAllocationsAt(ctx, from), readAllocationsAt(ctx, until)
 	encoded, _ := json.Marshal(allocations{last.ObjectCount - first.ObjectCount, last.ByteCount - first.ByteCount}) // No field can fail.
 	return os.WriteFile(outputFile, encoded, 0o600)
@@ -112,7 +126,7 @@ func (injector *injector) Tick(now clock.Local) {
 		round := injector.timetable.GetRound(clock.Network(now).Add(-treeDuration))
 		injector.releaseAt = clock.Local(injector.timetable.GetRoundStart(round + 1).Add(treeDuration))
 		if load := injector.load.Load(); load != nil {
-			for ; injector.nextNumber < load.countDueTips(time.Unix(0, int64(now))); injector.nextNumber += load.NodeCount {
+			for ; injector.nextNumber < load.CountDueTips(time.Unix(0, int64(now))); injector.nextNumber += load.CountHonestNodes() {
 				injector.releaseTip(now, load)
 			}
 		}
@@ -122,14 +136,14 @@ func (injector *injector) Tick(now clock.Local) {
 
 // releaseTip uses the node's lanes in turn. Each lane is a sequence of channels, and the lanes start theirs at different times.
 func (injector *injector) releaseTip(now clock.Local, load *Load) {
-	index, laneCount := injector.nextNumber/load.NodeCount, 1+channelSpacingSeconds*load.Rate/load.NodeCount
+	index, laneCount := injector.nextNumber/load.CountHonestNodes(), 1+channelSpacingSeconds*load.Rate/load.CountHonestNodes()
 	lane := index % laneCount
 	if injector.channels[lane] == nil || (index/laneCount+lane)%load.ChannelLength == 0 {
 		injector.channels[lane] = &channel{}
 		rand.Read(injector.channels[lane].key[:])
 	}
 	open := injector.channels[lane]
-	injector.payload = load.appendPayload(injector.payload[:0], injector.nextNumber, time.Unix(0, int64(now)))
+	injector.payload = load.AppendPayload(injector.payload[:0], injector.nextNumber, time.Unix(0, int64(now)))
 	draft := message.Draft{Predecessor: open.last, Hour: message.GetHour(clock.Network(now)), Form: message.FormOriginal, Payload: injector.payload}
 	tip, err := draft.Sign(injector.network, open.key)
 	if err != nil {

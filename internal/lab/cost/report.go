@@ -15,7 +15,7 @@ import (
 	"treecast/internal/lab/runner"
 )
 
-// Report has the means over the nodes that are not directories, unless a field says otherwise. Rates are per second.
+// Report has the means over the honest nodes that are not directories, unless a field says otherwise. Rates are per second.
 type Report struct {
 	DeliveryRate float64
 	// CPUShare is of one core.
@@ -29,23 +29,22 @@ type Report struct {
 
 // sample holds one node's cumulative counts.
 type sample struct {
-	readTime              time.Time
-	cpuTime               time.Duration
-	wakeUpCount, pssBytes uint64
-	deliveryCount         int
-	counters              map[string]uint64
+	Usage
+	readTime      time.Time
+	deliveryCount int
+	counters      map[string]uint64
 }
 
 func sampleNodesAt(ctx context.Context, cluster *devnet.Cluster, deliveries *ledger, readTime time.Time) ([]sample, error) {
 	if wait.Sleep(ctx, time.Until(readTime)) != nil {
 		return nil, context.Cause(ctx)
 	}
-	samples := make([]sample, len(cluster.Nodes))
-	for index, node := range cluster.Nodes {
+	samples := make([]sample, deliveries.load.CountHonestNodes())
+	for index, node := range cluster.Nodes[:len(samples)] {
 		status, err := node.Client.GetStatus(ctx)
 		if err == nil {
 			samples[index] = sample{readTime: time.Now(), counters: status.Counters, deliveryCount: deliveries.countDeliveries(index)}
-			err = samples[index].readProcess(cluster.GetPID(index))
+			samples[index].Usage, err = ReadUsage(cluster.GetPID(index))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("sample node %d: %w", index, err)
@@ -54,22 +53,28 @@ func sampleNodesAt(ctx context.Context, cluster *devnet.Cluster, deliveries *led
 	return samples, nil
 }
 
-// readProcess adds up the scheduler's statistics of all threads, none of which ever exits.
-func (sample *sample) readProcess(pid int) error {
+// Usage is what the kernel reports about a process.
+type Usage struct {
+	CPUTime               time.Duration
+	WakeUpCount, PSSBytes uint64
+}
+
+// ReadUsage adds up the scheduler's statistics of all threads, none of which ever exits.
+func ReadUsage(pid int) (usage Usage, err error) {
 	threads, err := procfs.AllThreads(pid)
 	if err != nil {
-		return err
+		return usage, err
 	}
 	for _, thread := range threads {
 		statistics, err := thread.Schedstat()
 		if err != nil {
-			return err
+			return usage, err
 		}
-		sample.cpuTime += time.Duration(statistics.RunningNanoseconds)
-		sample.wakeUpCount += statistics.RunTimeslices
+		usage.CPUTime += time.Duration(statistics.RunningNanoseconds)
+		usage.WakeUpCount += statistics.RunTimeslices
 	}
-	sample.pssBytes, err = runner.ReadPSSBytes(pid)
-	return err
+	usage.PSSBytes, err = runner.ReadPSSBytes(pid)
+	return usage, err
 }
 
 func buildReport(nodes []devnet.Node, firstSamples, lastSamples []sample, deliveries *ledger) (Report, error) {
@@ -77,10 +82,10 @@ func buildReport(nodes []devnet.Node, firstSamples, lastSamples []sample, delive
 	measuredCount := 0.0
 	for index, node := range nodes {
 		first, last := firstSamples[index], lastSamples[index]
-		seconds, cpuSeconds := last.readTime.Sub(first.readTime).Seconds(), (last.cpuTime - first.cpuTime).Seconds()
+		seconds, cpuSeconds := last.readTime.Sub(first.readTime).Seconds(), (last.CPUTime - first.CPUTime).Seconds()
 		if node.IsDirectory {
 			report.MaxDirectoryCPUShare = max(report.MaxDirectoryCPUShare, cpuSeconds/seconds)
-			report.MaxDirectoryPSSBytes = max(report.MaxDirectoryPSSBytes, last.pssBytes)
+			report.MaxDirectoryPSSBytes = max(report.MaxDirectoryPSSBytes, last.PSSBytes)
 			continue
 		}
 		var allocated allocations
@@ -96,7 +101,7 @@ func buildReport(nodes []devnet.Node, firstSamples, lastSamples []sample, delive
 		for mean, increase := range map[*float64]float64{
 			&report.DeliveryRate:      float64(last.deliveryCount - first.deliveryCount),
 			&report.CPUShare:          cpuSeconds,
-			&report.WakeUpRate:        float64(last.wakeUpCount - first.wakeUpCount),
+			&report.WakeUpRate:        float64(last.WakeUpCount - first.WakeUpCount),
 			&report.CellRate:          getIncrease("cells_accepted"),
 			&report.DatagramRate:      getIncrease("transport_datagrams_sent"),
 			&report.FrameRate:         getIncrease("transport_frames_sent"),
@@ -106,7 +111,7 @@ func buildReport(nodes []devnet.Node, firstSamples, lastSamples []sample, delive
 		} {
 			*mean += (increase/seconds - *mean) / measuredCount
 		}
-		report.MaxPSSBytes = max(report.MaxPSSBytes, last.pssBytes)
+		report.MaxPSSBytes = max(report.MaxPSSBytes, last.PSSBytes)
 	}
 	return report, nil
 }

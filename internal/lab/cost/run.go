@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/format/chain"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
@@ -39,13 +38,10 @@ type Options struct {
 	Progress             io.Writer
 }
 
-// Run returns an error unless every node has delivered every tip correctly. It needs Linux.
+// Run returns an error unless every honest node has delivered every tip correctly. It needs Linux.
 func Run(parent context.Context, options Options) (Report, error) {
-	if err := options.validate(); err != nil {
+	if err := options.Validate(); err != nil {
 		return Report{}, err
-	}
-	if options.NodeCount <= chain.MaxDirectoryCount {
-		return Report{}, fmt.Errorf("the node count is %d; expected more than %d", options.NodeCount, chain.MaxDirectoryCount)
 	}
 	network, err := devnet.Generate(options.Directory, devnet.Spec{NodeCount: options.NodeCount, EditRoster: options.editRoster, EditConfig: options.editConfig})
 	if err != nil {
@@ -55,6 +51,9 @@ func Run(parent context.Context, options Options) (Report, error) {
 	var inputs []io.Writer
 	cluster := devnet.NewCluster(network, func(node devnet.Node) *exec.Cmd {
 		command := devnet.NewNodeCommandFunc(options.Executable)(node)
+		if options.IsWithholding(node.Index) {
+			command.Env = append(command.Environ(), withholdingVariable+"=1")
+		}
 		var input io.Writer
 		input, command.Err = command.StdinPipe()
 		inputs = append(inputs, input)
@@ -70,11 +69,14 @@ func Run(parent context.Context, options Options) (Report, error) {
 	if err := json.NewEncoder(io.MultiWriter(inputs...)).Encode(options.Load); err != nil {
 		return Report{}, err
 	}
+	for index := options.CountOnlineNodes(); index < options.NodeCount; index++ {
+		cluster.KillNode(index)
+	}
 	return measureCluster(parent, cluster, options)
 }
 
 func (options Options) editRoster(parameters *roster.Parameters, _ []roster.Member) {
-	*parameters = roster.NewDefaultParameters(memberCount)
+	*parameters = roster.NewDefaultParameters(MemberCount)
 	parameters.MinPoolSize = minPoolSize
 	// The injected tips have no tokens.
 	parameters.MaxBroadcastRate = max(parameters.MaxBroadcastRate, uint32(min(2*options.Rate, maxRosterRate)))
@@ -93,13 +95,13 @@ func measureCluster(parent context.Context, cluster *devnet.Cluster, options Opt
 	ctx, fail := context.WithCancelCause(parent)
 	defer fail(nil)
 	deliveries := newLedger(options.Load)
-	for _, node := range cluster.Nodes {
+	for _, node := range cluster.Nodes[:options.CountHonestNodes()] {
 		readers.Go(func() {
 			err := node.Client.Follow(ctx, "", func(entry client.Entry) error { return deliveries.recordDelivery(node.Index, entry, time.Now()) })
 			fail(fmt.Errorf("node %d: %w", node.Index, err))
 		})
 	}
-	from, until := options.getMeasuredInterval()
+	from, until := options.GetMeasuredInterval()
 	first, err := sampleNodesAt(ctx, cluster, deliveries, from)
 	if err != nil {
 		return Report{}, err
@@ -118,5 +120,5 @@ func measureCluster(parent context.Context, cluster *devnet.Cluster, options Opt
 			return Report{}, context.Cause(ctx)
 		}
 	}
-	return buildReport(cluster.Nodes, first, last, deliveries)
+	return buildReport(cluster.Nodes[:options.CountHonestNodes()], first, last, deliveries)
 }
