@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	// MemberCount is the size of the network whose parameters and cover a run has.
 	MemberCount = 50_000
 	// payloadHeaderSize holds a tip's number and its release time.
 	payloadHeaderSize = 16
