@@ -19,7 +19,7 @@ func TestRunGossipSubCountsEveryCopy(t *testing.T) {
 	t.Parallel()
 	// Each of 11 honest nodes publishes an eleventh itself. A mesh delivers at most one copy from each other honest node.
 	for text, expected := range map[string]struct{ minIngress, maxIngress float64 }{
-		"heartbeat=200ms":                                   {2, 11},
+		"heartbeat=200ms":                                         {2, 11},
 		"heartbeat=200ms d=0 dlo=0 dhi=0 factor=1":                {0.85, 1.5},
 		"heartbeat=200ms d=0 dlo=0 dhi=0 factor=1 transport=quic": {0.85, 1.5},
 	} {
