@@ -14,6 +14,8 @@ type Service struct {
 	SubmitTo99P50S     *float64 `json:"submit_to_99_p50_s"`
 	SubmitTo99P99S     *float64 `json:"submit_to_99_p99_s"`
 	SubmitTo99MaxS     *float64 `json:"submit_to_99_max_s"`
+	ReleaseTo99P50S    *float64 `json:"release_to_99_p50_s"`
+	ReleaseTo99P99S    *float64 `json:"release_to_99_p99_s"`
 	AcceptTo99MaxS     *float64 `json:"accept_to_99_max_s"`
 	SubmitToAcceptP50S *float64 `json:"submit_to_accept_p50_s"`
 	SubmitToAcceptP99S *float64 `json:"submit_to_accept_p99_s"`
@@ -50,7 +52,7 @@ func (checker *Checker) addService(report *Report, reaches []reach, end time.Dur
 // happened at end, that time is a lower bound.
 func (checker *Checker) measureService(first, limit int, reaches []reach, end time.Duration) (Outcomes, Service) {
 	var outcomes Outcomes
-	var submitToAnswer, submitToReach, acceptToReach, submitToAccept []time.Duration
+	var submitToAnswer, submitToReach, releaseToReach, acceptToReach, submitToAccept []time.Duration
 	for number := first; number < limit; number++ {
 		record, sender := &checker.broadcasts[number], checker.getSender(number)
 		outcomes.add(record)
@@ -60,6 +62,9 @@ func (checker *Checker) measureService(first, limit int, reaches []reach, end ti
 		}
 		if record.isStored() && sender.isRunningThroughout(interval{record.submittedAt, min(answeredAt, reachedAt)}) {
 			submitToReach = append(submitToReach, reachedAt-record.submittedAt)
+		}
+		if releasedAt := reaches[number].releasedAt; record.isStored() && releasedAt <= reachedAt {
+			releaseToReach = append(releaseToReach, reachedAt-releasedAt)
 		}
 		if record.outcome == outcomeAccepted {
 			submitToAccept = append(submitToAccept, record.acceptedAt-record.submittedAt)
@@ -72,6 +77,8 @@ func (checker *Checker) measureService(first, limit int, reaches []reach, end ti
 		SubmitTo99P50S:     computePercentile(submitToReach, 50),
 		SubmitTo99P99S:     computePercentile(submitToReach, 99),
 		SubmitTo99MaxS:     computePercentile(submitToReach, 100),
+		ReleaseTo99P50S:    computePercentile(releaseToReach, 50),
+		ReleaseTo99P99S:    computePercentile(releaseToReach, 99),
 		AcceptTo99MaxS:     computePercentile(acceptToReach, 100),
 		SubmitToAcceptP50S: computePercentile(submitToAccept, 50),
 		SubmitToAcceptP99S: computePercentile(submitToAccept, 99),

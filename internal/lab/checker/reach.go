@@ -19,6 +19,8 @@ type reach struct {
 	deliveredCount, measuredCount int
 	// firstAt is the time of the first of them, or forever.
 	firstAt time.Duration
+	// releasedAt is that of the first Recorder.RecordRelease, and at most firstAt.
+	releasedAt time.Duration
 	// The remaining fields are set for a stored broadcast only. countedCount is
 	// the number of peers that count for it, of which missedCount never delivered.
 	countedCount, missedCount int
@@ -55,6 +57,11 @@ func (checker *Checker) computeReaches() []reach {
 			checker.computeBlock(first, reaches[first:min(first+blockSize, len(reaches))], &countedDelays)
 		}
 	})
+	for index := range checker.recorders {
+		for _, released := range checker.recorders[index].releases {
+			reaches[released.number].releasedAt = min(reaches[released.number].releasedAt, released.at)
+		}
+	}
 	return reaches
 }
 
@@ -63,6 +70,7 @@ func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *
 	var spans [blockSize]interval
 	for offset := range reaches {
 		reaches[offset].firstAt = checker.findFirstDelivery(first + offset)
+		reaches[offset].releasedAt = reaches[offset].firstAt
 		spans[offset] = checker.findCountingSpan(first+offset, reaches[offset].firstAt)
 	}
 	for index := range checker.recorders {

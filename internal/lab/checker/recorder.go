@@ -56,6 +56,12 @@ type channelHead struct {
 // inversion is a delivery of number after that of a message with no lower sequence.
 type inversion struct{ number, deliveredFirst int32 }
 
+// release is the moment at which a peer handed a submission to gossip.
+type release struct {
+	number int
+	at     time.Duration
+}
+
 // Recorder records the presence of one peer and what its application reads. It
 // takes 17 bits per submission and 8 bytes per channel, and ignores the
 // deliveries of an adversarial peer.
@@ -78,6 +84,7 @@ type Recorder struct {
 	// submission to its first delivery in any log.
 	delays     []uint16
 	longDelays map[int]uint32
+	releases   []release
 
 	// These describe the current log.
 	isLogged        []uint64
@@ -139,6 +146,14 @@ func (recorder *Recorder) BeginLog(at time.Duration) {
 	clear(recorder.heads)
 	clear(recorder.skippedAt)
 	recorder.timeGaps, recorder.channelGaps, recorder.gapSuffixes, recorder.hasRetentionGap = nil, nil, nil, false
+}
+
+// RecordRelease records that the peer has handed a message to gossip. For a driver
+// that cannot observe this, the first delivery at any honest peer stands in.
+func (recorder *Recorder) RecordRelease(at time.Duration, released *Message) {
+	if recorder.isHonest && released.Number != scenario.None {
+		recorder.releases = append(recorder.releases, release{released.Number, at})
+	}
 }
 
 // RecordDelivery records the next entry of the peer's log, when it is readable.

@@ -22,6 +22,7 @@ func (report *Report) FormatSummary() string {
 	}{
 		{"submit to 99%% of peers: p50 %.2f s, p99 %.2f s, max %.2f s",
 			[]*float64{report.SubmitTo99P50S, report.SubmitTo99P99S, report.SubmitTo99MaxS}},
+		{"release to 99%% of peers: p50 %.2f s, p99 %.2f s", []*float64{report.ReleaseTo99P50S, report.ReleaseTo99P99S}},
 		{"submit to acceptance: p50 %.2f s, p99 %.2f s, max %.2f s",
 			[]*float64{report.SubmitToAcceptP50S, report.SubmitToAcceptP99S, report.SubmitToAcceptMaxS}},
 		{"submit to the final answer: p99 %.2f s", []*float64{report.AnswerP99S}},

@@ -216,6 +216,15 @@ func (peer *peer) readLog() {
 	}
 }
 
+// recordReleases passes the messages that a tick has appended from position on to the checker. A leaf releases in a tick.
+func (peer *peer) recordReleases(position inbox.Position) {
+	for log := peer.disk.log; position < log.End(); position++ {
+		if released := log.GetMessage(position); released != nil && !scenario.IsColluderPayload(released.Tag(), released.Payload()) {
+			peer.recorder.RecordRelease(peer.now, peer.resolveMessage(released))
+		}
+	}
+}
+
 func (peer *peer) recordGap(gap inbox.Gap) {
 	if gap.IsSkip() {
 		peer.recorder.RecordSkippedID(peer.now, gap.GetSkippedID())

@@ -180,7 +180,9 @@ func (peer *peer) deliverToProcess(next *event) {
 }
 
 func (peer *peer) tick() {
+	logEnd := peer.disk.log.End()
 	peer.core.Tick(peer.getLocalTime())
+	peer.recordReleases(logEnd)
 	peer.applyActions()
 	if peer.tickTime == peer.now {
 		peer.tickTime += minTickInterval
