@@ -24,6 +24,7 @@ const (
 	MessageDelivered
 	MessageSkipped
 	MessageDuplicate
+	MessagePushed
 	MessageRejected
 	OfferRefused
 	ReleaseRefused
@@ -68,6 +69,7 @@ var descriptions = [EventCount][2]string{
 	MessageDelivered:        {"messages_delivered", "Messages appended to the inbox log."},
 	MessageSkipped:          {"messages_skipped", "Listed messages that exceeded the download budget."},
 	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},
+	MessagePushed:           {"messages_pushed", "Message bodies sent to neighbors without a request."},
 	MessageRejected:         {"messages_rejected", "Messages that the pool refused for their hour or token, or because it was full."},
 	OfferRefused:            {"offers_refused", "Offers declined for a missing token, their hour or a recent verdict."},
 	ReleaseRefused:          {"releases_refused", "Messages without a valid token that this leaf dropped in token mode."},

@@ -84,6 +84,7 @@ func (gossip *Gossip) announce(now clock.Local, neighbor *link) {
 	gossip.addOffers(now, neighbor)
 	a.lastStatusAt, a.lastStatus = now, wire.Status{
 		SettledCount: neighbor.receiver.countSettled(),
+		PushLimit:    gossip.getPushLimit(neighbor),
 		Epoch:        gossip.Inbox.Chain.Epoch().Number(),
 		Height:       gossip.Inbox.Chain.Head().Height,
 		Held:         gossip.Inbox.GetHeldRanges(),

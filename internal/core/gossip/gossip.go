@@ -1,5 +1,6 @@
-// Package gossip spreads messages and checkpoints so that each crosses into a node once.
+// Package gossip spreads messages and checkpoints so that each crosses into a node about once.
 //
+// A released message is first pushed to a small share of the members (push.go).
 // Each side of a link offers its new messages by salted short IDs (announce.go). The other side
 // queues those that it lacks (offer.go), and pulls each from one neighbor (pull.go, serve.go).
 // Checkpoints are pulled likewise (checkpoint.go, list.go). They name what the offers have
@@ -169,6 +170,7 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 		gossip.handleRequests(neighbor, frame.Requests),
 		gossip.handleStatus(now.Local, neighbor, frame.Status),
 		gossip.handleBodies(now, neighbor, frame.Bodies),
+		gossip.handlePushes(now, neighbor, frame.Pushes),
 		gossip.exchangeHeads(now, neighbor, frame),
 		gossip.exchangeLists(now, neighbor, frame),
 		gossip.handleOffers(now.Local, neighbor, frame.Offers),
@@ -187,10 +189,10 @@ func (gossip *Gossip) ScreenReleases(now clock.Instant, messages []*message.Mess
 	return screened
 }
 
-// Release adds a message that ScreenReleases has passed, or one of this node's public channels.
+// Release adds a message that ScreenReleases has passed, or one of this node's public channels, and pushes it if it is new.
 func (gossip *Gossip) Release(now clock.Instant, released *message.Message) {
-	if !gossip.isDiskBehind() {
-		gossip.Inbox.Add(now, released)
+	if !gossip.isDiskBehind() && gossip.Inbox.Add(now, released) == inbox.ResultAdded {
+		gossip.pushCopies(now, released, GetLeafCopyCount(gossip.Roster), len(gossip.links), nil)
 	}
 }
 

@@ -37,6 +37,7 @@ type link struct {
 	receiver  receiver
 	puller    puller
 	server    server
+	pushes    pushLink
 	heads     headLink
 	lists     listLink
 	audit     audit

@@ -199,17 +199,7 @@ func (gossip *Gossip) receiveBody(now clock.Instant, neighbor *link, wanted *wan
 		return
 	}
 	verified := gossip.Verifier.RemoveInvalidToken(body)
-	lastSerial := gossip.Inbox.GetLastSerial()
-	switch gossip.Inbox.Add(now, verified) {
-	case inbox.ResultAdded:
-		for _, entry := range gossip.Inbox.ListEntries(lastSerial) {
-			entry.HolderBits = wanted.holderBits
-		}
-		gossip.finishWant(wanted)
-	case inbox.ResultDuplicate:
-		gossip.Counters.Increment(counter.MessageDuplicate)
-		gossip.finishWant(wanted)
-	case inbox.ResultRefused:
+	if gossip.addBody(now, wanted, verified) == inbox.ResultRefused {
 		wanted.recordFailure(now.Local, neighbor)
 		if verified != body {
 			gossip.Counters.Increment(counter.TokenInvalid)
@@ -218,4 +208,22 @@ func (gossip *Gossip) receiveBody(now clock.Instant, neighbor *link, wanted *wan
 	}
 	neighbor.puller.hasSupplied = true
 	gossip.recentBodyCount++
+}
+
+// addBody passes a body without an invalid token to the inbox, and finishes its want unless that refuses it.
+func (gossip *Gossip) addBody(now clock.Instant, wanted *want, body *message.Message) inbox.Result {
+	lastSerial := gossip.Inbox.GetLastSerial()
+	result := gossip.Inbox.Add(now, body)
+	switch result {
+	case inbox.ResultAdded:
+		for _, entry := range gossip.Inbox.ListEntries(lastSerial) {
+			entry.HolderBits = wanted.holderBits
+		}
+	case inbox.ResultDuplicate:
+		gossip.Counters.Increment(counter.MessageDuplicate)
+	case inbox.ResultRefused:
+		return result
+	}
+	gossip.finishWant(wanted)
+	return result
 }

@@ -48,6 +48,7 @@ func (s *server) addLiveAllowance(count float64) {
 func (gossip *Gossip) renewAllowances(now clock.Instant) {
 	for _, neighbor := range gossip.links {
 		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
+		neighbor.pushes.renewAllowance()
 	}
 	gossip.serveAll(now)
 }
@@ -109,7 +110,7 @@ func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int
 		if next.entry != nil && s.liveAllowance < 1 {
 			break
 		}
-		if (next.entry == nil || gossip.isDirectory() || gossip.Uplink.IsReserved(now.Local) && !gossip.Uplink.HasSpare(now.Local)) && gossip.awaitUplink(now.Local) {
+		if (next.entry == nil || gossip.isDirectory() || gossip.Uplink.IsNeededForCells(now.Local)) && gossip.awaitUplink(now.Local) {
 			break
 		}
 		body, err := gossip.readBody(s, next)

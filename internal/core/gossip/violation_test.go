@@ -30,16 +30,17 @@ func TestProtocolViolationClosesTheLinkAndLeavesNoState(t *testing.T) {
 	target, offers, other := n.peers[0], []wire.Offer{{Short: 1, Hour: hour}}, n.signChain(1)
 	requests := slices.Repeat([]wire.Request{{Fingerprint: message.Fingerprint{Hour: hour}}}, wire.MaxRequestCount)
 	for name, frames := range map[string][]*wire.Frame{
-		"second hello":      {{Hello: &wire.Hello{}}},
-		"unrequested body":  {{Bodies: other}},
-		"wrong body":        {{Offers: offers}, {Bodies: other}},
-		"too many offers":   {{Offers: offers}, {Offers: slices.Repeat(offers, wire.OfferWindow)}},
-		"too many requests": {{Requests: requests}, {Requests: requests}},
-		"unknown offer":     {{Requests: []wire.Request{{OfferNumber: 7}}}},
-		"settled too far":   {{Status: &wire.Status{SettledCount: 1}}},
-		"unrequested heads": {{Heads: &wire.CheckpointReply{}}},
-		"unrequested lists": {{Lists: &wire.CheckpointReply{}}},
-		"unsigned epoch":    {{Epoch: []byte{1}}},
+		"second hello":       {{Hello: &wire.Hello{}}},
+		"unrequested body":   {{Bodies: other}},
+		"push on a new link": {{Pushes: []wire.Push{{Body: other[0]}}}},
+		"wrong body":         {{Offers: offers}, {Bodies: other}},
+		"too many offers":    {{Offers: offers}, {Offers: slices.Repeat(offers, wire.OfferWindow)}},
+		"too many requests":  {{Requests: requests}, {Requests: requests}},
+		"unknown offer":      {{Requests: []wire.Request{{OfferNumber: 7}}}},
+		"settled too far":    {{Status: &wire.Status{SettledCount: 1}}},
+		"unrequested heads":  {{Heads: &wire.CheckpointReply{}}},
+		"unrequested lists":  {{Lists: &wire.CheckpointReply{}}},
+		"unsigned epoch":     {{Epoch: []byte{1}}},
 	} {
 		id := n.openScriptedLink(target)
 		for _, frame := range frames {
@@ -108,7 +109,7 @@ func TestArbitraryFramesFromOneNeighborLoseNothing(t *testing.T) {
 			{Status: &wire.Status{Epoch: 1, Height: chain.MaxPosition, Held: [...]chain.Range{everything, everything}}}, {Status: &wire.Status{Epoch: 9}},
 			{Heads: &wire.CheckpointReply{Checkpoints: n.signer.Checkpoints[:1]}}, {Lists: &wire.CheckpointReply{}}, {ListRequest: &everything},
 			{Heads: &wire.CheckpointReply{Checkpoints: []*chain.Checkpoint{chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 1 << 30}, nil, nil)}}},
-			{Epoch: n.signer.Epoch.Bytes()},
+			{Epoch: n.signer.Epoch.Bytes()}, {Pushes: []wire.Push{{Body: messages[1], ForwardCount: roster.MaxMemberCount}}},
 		})
 		var id wire.LinkID
 		for index, frame := range rapid.SliceOfN(frames, 6, 30).Draw(t, "frames") {

@@ -45,6 +45,8 @@ func (budget *Budget) Reserve(until clock.Local) {
 // HasSpare reports whether the configured rate allows more bytes at now.
 func (budget *Budget) HasSpare(now clock.Local) bool { return budget.idleAt <= now }
 
-// IsReserved reports whether cells are due. Otherwise live gossip may exceed the
-// configured rate, and TCP finds the real one.
-func (budget *Budget) IsReserved(now clock.Local) bool { return now < budget.reservedUntil }
+// IsNeededForCells reports whether cells are due and the configured rate is used up.
+// Otherwise live gossip may exceed that rate, and TCP finds the real one.
+func (budget *Budget) IsNeededForCells(now clock.Local) bool {
+	return now < budget.reservedUntil && !budget.HasSpare(now)
+}

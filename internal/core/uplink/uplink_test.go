@@ -34,7 +34,11 @@ func TestReservationLastsUntilItsLatestEnd(t *testing.T) {
 	budget := uplink.NewBudget(1)
 	budget.Reserve(start + 20)
 	budget.Reserve(start + 10)
-	if !budget.IsReserved(start+19) || budget.IsReserved(start+20) {
+	if budget.IsNeededForCells(start) {
+		t.Error("expected a reservation to leave the spare rate to gossip")
+	}
+	budget.Spend(start, 1<<20)
+	if !budget.IsNeededForCells(start+19) || budget.IsNeededForCells(start+20) {
 		t.Error("expected the reservation to end at the later of the two times")
 	}
 }

@@ -67,6 +67,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			Held:         [...]chain.Range{reader.readRange(), reader.readRange()},
 			HopSuccess:   reader.readByte(),
 			RosterSerial: reader.readRosterSerial(),
+			PushLimit:    reader.readVarint("push limit", math.MaxInt64),
 		}
 	}
 	var hour message.Hour
@@ -85,7 +86,16 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	if parts&hasFields != 0 {
 		frame.UnknownFields = reader.readFields()
 	}
+	frame.Pushes = readList(reader, parts&hasPushes, "push count", MaxPushCount, func() Push { return reader.readPush(network) })
 	return frame
+}
+
+func (reader *frameReader) readPush(network keys.NetworkID) Push {
+	pushed := Push{ForwardCount: int(reader.readVarint("forward count", roster.MaxMemberCount)), Body: reader.readBody(network)}
+	if pushed.Body == nil {
+		reader.fail(errors.New("a push has no body"))
+	}
+	return pushed
 }
 
 func (reader *frameReader) readRequest() Request {

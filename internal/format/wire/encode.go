@@ -26,6 +26,7 @@ const (
 	hasRosterRequest
 	hasRosterChunk
 	hasFields
+	hasPushes
 	allParts = 1<<iota - 1
 )
 
@@ -56,7 +57,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		frame.Hello != nil, frame.Status != nil, len(frame.Offers) > 0, len(frame.Requests) > 0, len(frame.Bodies) > 0,
 		frame.HeadRequest != nil, frame.Heads != nil, frame.ListRequest != nil, frame.Lists != nil, len(frame.Epoch) > 0,
 		len(frame.DirectoryMessage) > 0, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil,
-		frame.RosterChunk != nil, len(frame.UnknownFields) > 0,
+		frame.RosterChunk != nil, len(frame.UnknownFields) > 0, len(frame.Pushes) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -74,12 +75,18 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeRange(status.Held[1])
 		writer.writeByte(status.HopSuccess)
 		writer.writeVarint(status.RosterSerial)
+		writer.writeVarint(status.PushLimit)
 	}
 	writer.writeMessageParts(frame)
 	writer.writeChainParts(frame)
 	writer.writeOptionalBytes(frame.Bitmap)
 	writer.writeRosterParts(frame)
 	writer.writeOptionalBytes(extension.Append(nil, frame.UnknownFields))
+	writer.writeCount(len(frame.Pushes))
+	for _, pushed := range frame.Pushes {
+		writer.writeVarint(uint64(pushed.ForwardCount))
+		writer.writeOptionalBytes(pushed.Body.Bytes())
+	}
 }
 
 func (writer *frameWriter) writeMessageParts(frame *Frame) {

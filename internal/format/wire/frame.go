@@ -4,6 +4,8 @@
 package wire
 
 import (
+	"slices"
+
 	"treecast/internal/format/chain"
 	"treecast/internal/format/extension"
 	"treecast/internal/format/message"
@@ -16,11 +18,13 @@ const Version = 3
 
 // Limits on one Frame. ParseFrame enforces them.
 const (
-	MaxFrameSize = 544 << 10
+	MaxFrameSize = 576 << 10
 	// OfferWindow bounds Offers, and also how far they may run ahead of the receiver's Status.SettledCount.
 	OfferWindow = 4096
 	// MaxRequestCount bounds Requests, and also Bodies.
 	MaxRequestCount = 48
+	// MaxPushCount bounds Pushes.
+	MaxPushCount = 8
 	// MaxCheckpointCount bounds the checkpoints of one CheckpointReply.
 	MaxCheckpointCount = 64
 	// MaxDirectoryMessageSize bounds DirectoryMessage.
@@ -47,6 +51,8 @@ type Frame struct {
 	Requests []Request
 	// Bodies answer Requests in order. Nil means not available.
 	Bodies []*message.Message
+	// Pushes answer no request. The receiver's Status.PushLimit bounds them.
+	Pushes []Push
 	// HeadRequest asks for the recent checkpoints above a height, and Heads answers it.
 	// One request of this kind may be unanswered at a time.
 	HeadRequest *chain.Height
@@ -66,6 +72,22 @@ type Frame struct {
 	RosterChunk   *RosterChunk
 	// UnknownFields are the optional extension fields of a later release, which this build skips.
 	UnknownFields []extension.Field
+}
+
+// ListBodies returns Bodies and those of Pushes. The caller must not modify the result.
+func (frame *Frame) ListBodies() []*message.Message {
+	bodies := slices.Clip(frame.Bodies)
+	for _, pushed := range frame.Pushes {
+		bodies = append(bodies, pushed.Body)
+	}
+	return bodies
+}
+
+// Push is a message that few members have yet.
+type Push struct {
+	Body *message.Message
+	// ForwardCount is the number of further pushes that the receiver may cause in the whole network.
+	ForwardCount int
 }
 
 // RosterOffer says that the sender can serve a roster.
@@ -96,6 +118,8 @@ type Hello struct{ Salt message.Salt }
 type Status struct {
 	// SettledCount: the sender will request none of the offers with a lower number.
 	SettledCount uint64
+	// PushLimit is the number of Pushes that the sender takes on this link, counted from its start.
+	PushLimit uint64
 	// Epoch and Height are those of the sender's head.
 	Epoch  chain.EpochNumber
 	Height chain.Height

@@ -31,10 +31,12 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		Hello: &wire.Hello{Salt: math.MaxUint64},
 		Status: &wire.Status{
 			SettledCount: math.MaxInt64, Epoch: math.MaxUint32, Height: chain.MaxPosition, Held: [...]chain.Range{span, span}, HopSuccess: 255, RosterSerial: math.MaxUint64,
+			PushLimit: math.MaxInt64,
 		},
 		Offers:      []wire.Offer{{Short: math.MaxUint64, Hour: math.MaxUint32, HasToken: true}, {}},
 		Requests:    []wire.Request{{Fingerprint: message.Fingerprint{Hour: math.MaxUint32, High: 1, Low: 2}}},
 		Bodies:      []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
+		Pushes:      []wire.Push{{Body: channel.Sign(1, strings.Repeat("y", payloadSize)).WithToken(message.Token{}), ForwardCount: roster.MaxMemberCount}},
 		HeadRequest: new(chain.Height(chain.MaxPosition)), Heads: reply, ListRequest: &span, Lists: reply,
 		Epoch: []byte{1}, DirectoryMessage: []byte{2}, Bitmap: []byte{3},
 		UnknownFields: []extension.Field{{Tag: 1}, {Tag: extension.Critical - 1, Value: []byte("value")}},
@@ -51,6 +53,7 @@ func TestFramesRoundTrip(t *testing.T) {
 			Offers:           drawList(t, "offers", rapid.Make[wire.Offer]()),
 			Requests:         drawList(t, "requests", rapid.SampledFrom([]wire.Request{{}, {OfferNumber: 1 << 60}, full.Requests[0]})),
 			Bodies:           drawList(t, "bodies", rapid.SampledFrom([]*message.Message{nil, full.Bodies[0]})),
+			Pushes:           drawList(t, "pushes", rapid.SampledFrom([]wire.Push{{Body: full.Bodies[0]}, full.Pushes[0]})),
 			HeadRequest:      rapid.SampledFrom([]*chain.Height{nil, new(chain.Height), full.HeadRequest}).Draw(t, "headRequest"),
 			Heads:            replies.Draw(t, "heads"),
 			ListRequest:      rapid.SampledFrom([]*chain.Range{nil, {}, full.ListRequest}).Draw(t, "listRequest"),
@@ -79,6 +82,7 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame := newFullFrame(message.MaxPayloadSize)
 	frame.Offers = slices.Repeat(frame.Offers, wire.OfferWindow/2)
 	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, wire.MaxRequestCount), slices.Repeat([]*message.Message{frame.Bodies[0].WithToken(message.Token{})}, wire.MaxRequestCount)
+	frame.Pushes = slices.Repeat(frame.Pushes, wire.MaxPushCount)
 	frame.Epoch = make([]byte, chain.MaxEpochSize)
 	frame.UnknownFields = []extension.Field{{Value: make([]byte, extension.MaxSize-4)}}
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)

@@ -208,7 +208,7 @@ func (driver *driver) HandleDialFailure(peer roster.Index) {
 
 // HandleFrame implements transport.Handler.
 func (driver *driver) HandleFrame(link wire.LinkID, frame *wire.Frame) {
-	if len(frame.Offers) > 0 || hasRequest(frame) {
+	if len(frame.Offers) > 0 || len(frame.Pushes) > 0 || hasRequest(frame) {
 		driver.activeUntil = driver.now.Add(activeDuration)
 	}
 	driver.core.HandleFrame(driver.now, link, frame)

@@ -71,7 +71,7 @@ func (transport *Transport) receiveFrames(handler Handler) (hasMore bool) {
 		plaintext, isFull, readErr := link.readPlaintext(buffers)
 		remaining, err := splitFrames(network, plaintext, func(frame *wire.Frame) {
 			transport.arrivals = append(transport.arrivals, arrival{link, frame})
-			buffers.bodies = append(buffers.bodies, frame.Bodies...)
+			buffers.bodies = append(buffers.bodies, frame.ListBodies()...)
 		})
 		link.keepPartial(plaintext, remaining)
 		if err != nil {
@@ -106,7 +106,7 @@ func (transport *Transport) deliverArrivals(handler Handler) {
 		case arrived.link.isClosed:
 		case arrived.frame == nil:
 			arrived.link.close()
-		case !isValid && message.Verify(arrived.frame.Bodies...) != nil:
+		case !isValid && message.Verify(arrived.frame.ListBodies()...) != nil:
 			transport.counters.add(LinksClosedInvalidFrame, 1)
 			arrived.link.close()
 		default:

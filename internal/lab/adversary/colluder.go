@@ -29,7 +29,7 @@ type Colluder struct {
 	hasStarted bool
 	now        clock.Local // of the latest event
 	links      []*Link     // in the order of opening
-	// areOffersWithheld: no offer of the core is sent any more.
+	// areOffersWithheld: no offer or push of the core is sent any more.
 	areOffersWithheld bool
 	// actions is the result of TakeActions, kept here to avoid an allocation per event.
 	actions node.Actions

@@ -83,6 +83,7 @@ func (behavior censor) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire.
 		frame.DirectoryMessage = nil
 	}
 	frame.Offers = slices.Repeat([]wire.Offer{{Hour: ^message.Hour(0)}}, len(frame.Offers)) // No pool takes that hour.
+	frame.Pushes = nil
 	return frame
 }
 

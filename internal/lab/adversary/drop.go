@@ -11,7 +11,7 @@ import (
 
 // withholdMessages answers every request for a body or a checkpoint negatively, which keeps the link within the protocol.
 func withholdMessages(_ *Link, frame *wire.Frame) {
-	frame.Bodies, frame.Epoch = make([]*message.Message, len(frame.Bodies)), nil
+	frame.Bodies, frame.Pushes, frame.Epoch = make([]*message.Message, len(frame.Bodies)), nil, nil
 	if frame.Heads != nil {
 		frame.Heads = &wire.CheckpointReply{}
 	}

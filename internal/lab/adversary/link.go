@@ -113,9 +113,9 @@ func (link *Link) translateReceived(frame *wire.Frame, areOffersWithheld bool) *
 
 // translateSent returns a frame of the core with the behavior's bodies among its own, in the order of the requests.
 func (link *Link) translateSent(frame *wire.Frame, areOffersWithheld bool) *wire.Frame {
-	if link.coreOfferCount += uint64(len(frame.Offers)); areOffersWithheld && len(frame.Offers) > 0 {
+	if link.coreOfferCount += uint64(len(frame.Offers)); areOffersWithheld && len(frame.Offers)+len(frame.Pushes) > 0 {
 		frame = new(*frame)
-		frame.Offers = nil
+		frame.Offers, frame.Pushes = nil, nil
 	}
 	link.sentOfferCount += uint64(len(frame.Offers))
 	for index := 0; index < len(frame.Bodies); index++ {

@@ -213,7 +213,7 @@ func (behavior *postponer) rewriteStatus(now clock.Network, link *Link, status w
 
 func (behavior *postponer) withholdReplies(now clock.Network, link *Link, frame *wire.Frame) {
 	if behavior.isActive(now, link.Peer, methodRefuseBodies, progressLead) {
-		frame.Bodies = make([]*message.Message, len(frame.Bodies))
+		frame.Bodies, frame.Pushes = make([]*message.Message, len(frame.Bodies)), nil
 	}
 	if frame.Heads != nil && behavior.isActive(now, link.Peer, methodStallCheckpoints, progressLead) {
 		frame.Heads, link.heldHeads = nil, frame.Heads

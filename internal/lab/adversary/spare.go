@@ -64,7 +64,7 @@ func (behavior *sparer) isDropped(sender roster.Index, round uint64) bool {
 func (behavior *sparer) RewriteReceivedFrame(now clock.Local, link *Link, frame *wire.Frame) *wire.Frame {
 	round := behavior.colluder.getSchedule().GetRound(behavior.start.Network.Add(now.Sub(behavior.start.Local)))
 	cycle, offset := behavior.getCycle(round)
-	for _, body := range frame.Bodies {
+	for _, body := range frame.ListBodies() {
 		if body != nil && offset+settlingRoundCount < behavior.cycleRoundCount {
 			behavior.colluder.Adversary.suspects.recordArrival(cycle, body.Tag(), body.Sequence())
 		}

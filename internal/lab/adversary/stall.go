@@ -25,7 +25,7 @@ func newStaller(colluder *Colluder) Behavior {
 }
 
 func (behavior *staller) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire.Frame) *wire.Frame {
-	for _, body := range frame.Bodies {
+	for _, body := range frame.ListBodies() {
 		if body != nil {
 			behavior.arrived = append(behavior.arrived, body)
 		}

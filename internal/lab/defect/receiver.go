@@ -28,7 +28,7 @@ func newLogWriter(getEntries func(config node.Config, body *message.Message) []*
 
 func (core logWriter) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	log := core.config.Log
-	for _, body := range frame.Bodies {
+	for _, body := range frame.ListBodies() {
 		if body == nil {
 			continue
 		}

@@ -53,7 +53,7 @@ func (peer *peer) countIngress(arrival *event) {
 			totals[cause] += uint64(partSize)
 			remainingSize -= partSize
 		}
-		for _, body := range frame.Bodies {
+		for _, body := range frame.ListBodies() {
 			if body != nil {
 				count(IngressPayloads, len(body.Payload()))
 				count(IngressEnvelopes, len(body.Bytes())-len(body.Payload()))

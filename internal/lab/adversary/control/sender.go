@@ -58,7 +58,7 @@ func (s *sender) HandleRoster(now clock.Local, next *roster.Roster, headerCipher
 
 func (s *sender) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	for _, record := range s.pending {
-		if slices.ContainsFunc(frame.Bodies, func(body *message.Message) bool { return body != nil && body.ID() == record.Receipt.ID }) {
+		if slices.ContainsFunc(frame.ListBodies(), func(body *message.Message) bool { return body != nil && body.ID() == record.Receipt.ID }) {
 			s.returned[record.Receipt.ID] = true
 		}
 	}

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// leafBinMs is the interval of a node's announcement ticks.
-	leafBinMs = 50
+	// leafBinMs is about the shortest time in which a leaf's neighbor can pass a message on.
+	leafBinMs = 20
 	// leafWindowMs is the time after the release within which a leaf announces.
 	leafWindowMs = leafBinMs * int64(len(leafDelayShares))
 	// honestLeafShare is about the share of a tree's leaves that are honest and reached.
@@ -20,8 +20,8 @@ const (
 )
 
 // leafDelayShares is the distribution of a leaf's first announcement to any of its
-// about three colluding neighbors, in bins of leafBinMs.
-var leafDelayShares = [...]float64{0.75, 0.18, 0.04, 0.02, 0.01}
+// about three colluding neighbors, in bins of leafBinMs. A push falls into the first.
+var leafDelayShares = [...]float64{0.85, 0.04, 0.03, 0.02, 0.01, 0.01, 0.01, 0.01, 0.005, 0.005, 0.005, 0.005}
 
 // leafEvidence says which honest peers released one message in one round. A peer
 // of the leaf pool that announces right after the release is a leaf, unless peers

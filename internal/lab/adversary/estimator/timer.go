@@ -62,7 +62,7 @@ func (view *network) findAnnouncedRound(sent *broadcast, announced spread) uint6
 		return 0
 	}
 	base := view.Rounds[0].Number
-	return base + uint64(max(announced.firstMs+leafBinMs-view.getReleaseMs(sent.Message, base), 0)/view.RoundDuration().Milliseconds())
+	return base + uint64(max(announced.firstMs+announceDelayMs-view.getReleaseMs(sent.Message, base), 0)/view.RoundDuration().Milliseconds())
 }
 
 // measureSpacing returns the rounds between the broadcasts of a channel: the median of

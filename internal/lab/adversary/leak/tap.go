@@ -122,7 +122,7 @@ func (core *tappedCore) HandleFrame(now clock.Local, link wire.LinkID, frame *wi
 	if peer, isOpen := core.peers[link]; isOpen {
 		core.recordReceived(now, peer, traffic{Frame: frame})
 	}
-	for _, body := range frame.Bodies {
+	for _, body := range frame.ListBodies() {
 		if body != nil {
 			core.tap.bodies[observation.Digest(body.Fingerprint().High)] = body
 		}

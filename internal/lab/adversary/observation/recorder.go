@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/core/availability"
+	"treecast/internal/core/gossip"
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
@@ -145,7 +146,7 @@ func (recorder *recorder) HandleLinkDown(now clock.Local, link wire.LinkID) {
 func (recorder *recorder) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
 	if peer, isOpen := recorder.peers[link]; isOpen {
 		recorder.recordContact(now, peer)
-		for _, body := range frame.Bodies {
+		for _, body := range frame.ListBodies() {
 			if body != nil {
 				recorder.recordBody(body)
 			}
@@ -155,9 +156,25 @@ func (recorder *recorder) HandleFrame(now clock.Local, link wire.LinkID, frame *
 			for _, offer := range frame.Offers {
 				recorder.shortIDs.addAnnouncement(offer.Short, announcement{peer, sentAt})
 			}
+			for _, pushed := range frame.Pushes {
+				seen := recorder.recordBody(pushed.Body)
+				seen.addAnnouncement(peer, seen.ToMs(recorder.estimatePushTime(pushed, sentAt)))
+			}
 		}
 	}
 	recorder.Core.HandleFrame(now, link, frame)
+}
+
+// estimatePushTime returns the time of the nearest release for a push whose forward count shows
+// a leaf, which removes the errors of the clocks and the queues. Otherwise it returns sentAt.
+func (recorder *recorder) estimatePushTime(pushed wire.Push, sentAt clock.Network) clock.Network {
+	const maxLinkCount, maxError = 32, 100 * time.Millisecond
+	timetable := recorder.timetable
+	releaseAt := timetable.GetRoundStart(timetable.GetRound(sentAt.Add(maxError - timetable.TreeDuration()))).Add(timetable.TreeDuration())
+	if sentAt.Sub(releaseAt) <= maxError && (pushed.ForwardCount+1)*maxLinkCount >= gossip.GetLeafCopyCount(recorder.config.Roster) {
+		return releaseAt
+	}
+	return sentAt
 }
 
 // recordRequester takes the bodies with which the colluder answers peer.
