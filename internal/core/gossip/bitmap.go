@@ -31,6 +31,5 @@ func (gossip *Gossip) sendBitmap(now clock.Instant, neighbor *link) {
 	}
 	if encoded := gossip.Availability.TakeUnsent(now.Network, &neighbor.bitmaps); encoded != nil {
 		gossip.getFrame(neighbor).Bitmap = encoded
-		gossip.piggybackAnnouncement(now.Local, neighbor)
 	}
 }

@@ -60,18 +60,30 @@ func (gossip *Gossip) updateCurrent(now clock.Local) {
 	}
 }
 
-// announceNewHead tells the neighbors that lack a new head or epoch at once.
+// announceNewHead tells the neighbors that lack a new head or epoch at once. A head that
+// is common by now waits for the turn of a link that has offers to send.
 func (gossip *Gossip) announceNewHead(now clock.Local) {
 	head := gossip.Inbox.Chain.Head()
 	if head == gossip.heads.announced {
 		return
 	}
 	gossip.heads.announced = head
+	isCommon := gossip.isHeadCommon(now)
 	for _, neighbor := range gossip.links {
-		if gossip.sendEpoch(neighbor); neighbor.announcer.hasHello && (!gossip.isOnSameEpoch(neighbor) || neighbor.status.Height < head.Height) {
+		isDue := neighbor.status.Height < head.Height && (!isCommon || !gossip.hasOffersFor(&neighbor.announcer))
+		if gossip.sendEpoch(neighbor); neighbor.announcer.hasHello && (!gossip.isOnSameEpoch(neighbor) || isDue) {
 			gossip.announce(now, neighbor)
 		}
 	}
+}
+
+// isHeadCommon reports whether the head's source was not the only neighbor to announce it. One that announces
+// heights in advance does not count, because it has been asked for them and has not answered in time.
+func (gossip *Gossip) isHeadCommon(now clock.Local) bool {
+	height := gossip.Inbox.Chain.Head().Height
+	return !gossip.isDirectory() && gossip.countLinks(func(l *link) bool {
+		return gossip.isOnSameEpoch(l) && l.status.Height >= height && l.heads.requestedAt == 0 && now >= l.heads.distrustedUntil
+	}) > 1
 }
 
 func (gossip *Gossip) sendEpoch(neighbor *link) {

@@ -152,7 +152,6 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	gossip.serve(now, neighbor, wire.MaxRequestCount)
 	gossip.pull(now.Local, neighbor, wire.MaxRequestCount)
 	gossip.exchangeBitmaps(now, neighbor, frame)
-	gossip.piggybackAnnouncement(now.Local, neighbor)
 	if frame.DirectoryMessage != nil && gossip.isDirectoryPeer(neighbor.peer) {
 		gossip.HandleDirectoryMessage(now, neighbor.peer, frame.DirectoryMessage)
 	}
@@ -205,6 +204,7 @@ func (gossip *Gossip) Flush(now clock.Local) {
 	}
 	gossip.announceNewHead(now)
 	for _, neighbor := range gossip.pendingLinks {
+		gossip.piggybackAnnouncement(now, neighbor)
 		gossip.flushLink(neighbor)
 	}
 	clear(gossip.pendingLinks)
