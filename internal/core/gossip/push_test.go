@@ -9,13 +9,14 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
 )
 
 // newPushNetwork returns a network that is large enough for pushes, whose links have an allowance.
 func newPushNetwork(t *testing.T) *network {
 	n := newNetworkOfSize(t, 240)
-	n.members.Parameters.Fanout = []uint8{1}
+	n.members.Parameters.Fanout = shape.Fanout{1}
 	n.run(2 * time.Second)
 	return n
 }
