@@ -25,6 +25,7 @@ const (
 	MessageSkipped
 	MessageDuplicate
 	MessagePushed
+	PushUnneeded
 	MessageRejected
 	OfferRefused
 	ReleaseRefused
@@ -68,8 +69,9 @@ var descriptions = [EventCount][2]string{
 	ReleaseShed:             {"releases_shed", "Messages that this leaf withheld from gossip under overload."},
 	MessageDelivered:        {"messages_delivered", "Messages appended to the inbox log."},
 	MessageSkipped:          {"messages_skipped", "Listed messages that exceeded the download budget."},
-	MessageDuplicate:        {"messages_duplicate", "Message bodies received from neighbors more than once."},
+	MessageDuplicate:        {"messages_duplicate", "Requested bodies that this node already had when they arrived."},
 	MessagePushed:           {"messages_pushed", "Message bodies sent to neighbors without a request."},
+	PushUnneeded:            {"pushes_unneeded", "Bodies that a neighbor pushed and this node already had or would not take."},
 	MessageRejected:         {"messages_rejected", "Messages that the pool refused for their hour or token, or because it was full."},
 	OfferRefused:            {"offers_refused", "Offers declined for a missing token, their hour or a recent verdict."},
 	ReleaseRefused:          {"releases_refused", "Messages without a valid token that this leaf dropped in token mode."},

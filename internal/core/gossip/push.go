@@ -103,7 +103,7 @@ func (gossip *Gossip) handlePushes(now clock.Instant, neighbor *link, pushes []w
 func (gossip *Gossip) receivePush(now clock.Instant, body *message.Message) *message.Message {
 	key := gossip.Inbox.GetKey(body.Fingerprint())
 	if gossip.Inbox.RateOffer(key, body.HasToken()) == inbox.NeedNone {
-		gossip.Counters.Increment(counter.MessageDuplicate)
+		gossip.Counters.Increment(counter.PushUnneeded)
 		return nil
 	}
 	wanted := gossip.getWant(now.Local, key.Short)

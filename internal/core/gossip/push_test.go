@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"treecast/internal/core/counter"
-	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
@@ -15,7 +14,7 @@ import (
 
 // newPushNetwork returns a network that is large enough for pushes, whose links have an allowance.
 func newPushNetwork(t *testing.T) *network {
-	n := newNetworkOfSize(t, 240)
+	n := newNetworkOfSize(t, 160)
 	n.members.Parameters.Fanout = shape.Fanout{1}
 	n.run(2 * time.Second)
 	return n
@@ -70,15 +69,21 @@ func TestNeighborCausesBoundedPushes(t *testing.T) {
 	}
 }
 
-func TestNodeWithADownloadBudgetTakesNoPushes(t *testing.T) {
-	n := newNetwork(t)
-	limited := n.peers[0]
-	n.start(0)
-	limited.Inbox = inbox.New(inbox.Config{Roster: n.members, Log: limited.log, Counters: limited.Counters, DownloadRate: 1 << 20})
-	n.run(4 * time.Second)
-	hasLimit := func(l *link) bool { return l.announcer.lastStatus.PushLimit > 0 }
-	if len(limited.links) == 0 || limited.countLinks(hasLimit) > 0 || n.peers[1].countLinks(hasLimit) == 0 {
-		t.Errorf("%d of %d links take pushes with a budget, and %d without", limited.countLinks(hasLimit), len(limited.links), n.peers[1].countLinks(hasLimit))
+func TestNodeThatChoosesItsDownloadsGrantsNoPushes(t *testing.T) {
+	for name, restrict := range map[string]func(*peer){
+		"unrestricted":    func(*peer) {},
+		"download budget": func(target *peer) { target.Inbox.Budget.Rate = 1 << 20 },
+		"backlog":         func(target *peer) { target.isBacklogged = true },
+	} {
+		n := newNetwork(t)
+		target := n.peers[0]
+		neighbor := target.findLink(n.openScriptedLink(target))
+		restrict(target)
+		target.renewAllowances(n.now)
+		target.announce(n.now.Local, neighbor)
+		if limit := neighbor.pending.Status.PushLimit; (limit > 0) != (name == "unrestricted") {
+			t.Errorf("%s: PushLimit is %d", name, limit)
+		}
 	}
 }
 

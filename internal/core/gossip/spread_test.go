@@ -250,3 +250,35 @@ func TestOrphansThatFillTheMemoryDelayOtherMessagesOnlyOnce(t *testing.T) {
 	n.run(time.Second)
 	n.assertLogs(n.peers, single...)
 }
+
+func TestOnlyACommonHeadWaitsForTheLinksTurn(t *testing.T) {
+	for name, test := range map[string]struct {
+		isClaimDistrusted, hasOffers, isAnnounced bool
+	}{
+		"common":           {hasOffers: true},
+		"idle link":        {isAnnounced: true},
+		"distrusted claim": {isClaimDistrusted: true, hasOffers: true, isAnnounced: true},
+	} {
+		n := newNetwork(t)
+		target := n.peers[0]
+		if test.hasOffers {
+			n.release(target, n.signSingles(1)...)
+		}
+		checkpoint := n.signer.List(n.now.Network)
+		target.links[0].status.Height, target.links[1].status.Height = checkpoint.Height, checkpoint.Height
+		if test.isClaimDistrusted {
+			target.links[1].heads.distrustedUntil = n.now.Local.Add(headDistrustDuration)
+		}
+		if err := target.Inbox.HandleCheckpoint(n.now, checkpoint); err != nil {
+			t.Fatal(err)
+		}
+		n.applyOutput(target)
+		isAnnounced := func() bool { return target.links[2].announcer.lastStatus.Height >= checkpoint.Height }
+		if isAnnounced() != test.isAnnounced {
+			t.Errorf("%s: announced at once is %t", name, isAnnounced())
+		}
+		if n.run(announceInterval + announceTickInterval); !isAnnounced() {
+			t.Errorf("%s: not announced within a turn", name)
+		}
+	}
+}
