@@ -35,8 +35,12 @@ func (p *pushLink) renewAllowance() {
 	p.allowance = min(p.allowance+int(pushAllowanceRate*sweepInterval.Seconds()), maxPushAllowance)
 }
 
-// GetLeafCopyCount returns the number of pushes that one release causes in the whole network.
+// GetLeafCopyCount returns the number of pushes that one release causes in the whole network. A small
+// network has none, because the leaves' own offers reach so many of its members that pushes would race with them.
 func GetLeafCopyCount(members *roster.Roster) int {
+	if !members.IsLarge() {
+		return 0
+	}
 	fanout := members.Parameters.Fanout
 	return members.ActiveCount() / (pushShareDivisor * fanout.Width(fanout.LayerCount()))
 }

@@ -16,6 +16,7 @@ import (
 func newPushNetwork(t *testing.T) *network {
 	n := newNetworkOfSize(t, 160)
 	n.members.Parameters.Fanout = shape.Fanout{1}
+	*n.members = *n.members.SimulateAsLarge(roster.MinAnonymousMemberCount)
 	n.run(2 * time.Second)
 	return n
 }
