@@ -42,10 +42,10 @@ const (
 
 // Local choices: announcing and pulling.
 const (
-	// A link announces with each request or reply, and otherwise as soon as announceInterval
+	// A link announces with any frame that leaves, and otherwise as soon as announceInterval
 	// has passed since it last did. That interval trades latency at peak against frames
 	// (journal/gossip-latency.md). Links are checked every announceTickInterval.
-	announceInterval     = 250 * time.Millisecond
+	announceInterval     = 400 * time.Millisecond
 	announceTickInterval = 50 * time.Millisecond
 	// sweepInterval is the period of timeouts, dialing and progress.
 	sweepInterval = 250 * time.Millisecond
