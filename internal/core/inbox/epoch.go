@@ -104,6 +104,6 @@ func (inbox *Inbox) closeVoidSlots(void chain.Range) (bodies []*message.Message)
 		}
 		inbox.closeSlot(s)
 	}
-	inbox.slots.historyCursor = 0
+	inbox.slots.historyCursor, inbox.slots.amendmentCursor = 0, 0
 	return bodies
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"treecast/internal/core/counter"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
@@ -72,6 +73,7 @@ func (inbox *Inbox) applyBudget() {
 	}
 	if now >= state.nextSelectionAt {
 		state.nextSelectionAt = now.Add(selectionInterval)
+		inbox.openAmendments()
 		inbox.selectSlots()
 	}
 	// What the floor has passed would otherwise become a time gap, which names no message.
@@ -79,6 +81,28 @@ func (inbox *Inbox) applyBudget() {
 	if (now >= state.nextSkipAt || isBelowFloor) && inbox.Log.StoredProgress().MayHaveSkips && !inbox.Log.IsSyncFailing() {
 		state.nextSkipAt = now.Add(skipInterval)
 		inbox.skipSlots()
+	}
+}
+
+// openAmendments opens those of the history ahead of openHistory, which does not advance while new messages use up the budget.
+func (inbox *Inbox) openAmendments() {
+	const maxCount = 2*maxHistoryCount + chain.MaxVerdictCount
+	table := &inbox.slots
+	for scannedCount := 0; scannedCount < maxOpenedCount; {
+		position := inbox.done.FindMissing(max(table.amendmentCursor, table.historyCursor)).First
+		if !inbox.history.contains(position) {
+			return
+		}
+		checkpoint, _ := inbox.Chain.LoadCheckpoint(position) // A later call repeats a failed read.
+		if checkpoint == nil || table.queues[PriorityHistory].count >= maxCount {
+			return
+		}
+		for ; position < checkpoint.Listed.End; position, scannedCount = position+1, scannedCount+1 {
+			if listing := checkpoint.GetListing(position); listing.ClaimsAmendment && listing.PredecessorDistance == 0 {
+				inbox.openPositions(checkpoint, chain.Range{First: position, End: position + 1}, PriorityHistory, maxCount+chain.MaxVerdictCount)
+			}
+		}
+		table.amendmentCursor = position
 	}
 }
 

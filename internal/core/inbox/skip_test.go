@@ -56,14 +56,35 @@ func (d *desk) listSkippedIDs() (ids []message.ID) {
 	return ids
 }
 
-func TestBudgetSelectsAmendmentsThenShortThenNewMessages(t *testing.T) {
-	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+func (d *desk) signRetraction() *message.Message {
 	frame := make([]byte, 4000)
 	frame[len(frame)-message.FrameTrailerSize-1] = message.FrameKindRetraction
 	copy(frame[len(frame)-len(message.FrameMagic):], message.FrameMagic)
+	return d.newChannel().Sign(hour, string(frame))
+}
+
+func TestRetractionDeepInTheHistoryGoesFirst(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	var missed []*chain.Checkpoint
+	for range 6 {
+		missed = append(missed, d.signer.List(d.now.Network, d.signSingles(500, 100)...))
+	}
+	retraction := d.signRetraction()
+	missed = append(missed, d.signer.List(d.now.Network, retraction))
+	d.listReplicated()
+	for _, checkpoint := range missed {
+		d.receive(checkpoint)
+	}
+	if d.run(time.Second); !slices.Contains(d.listMissing(inbox.PriorityHistory), retraction.Fingerprint()) {
+		t.Error("the desk does not request the retraction")
+	}
+}
+
+func TestBudgetSelectsAmendmentsThenShortThenNewMessages(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
 	var amendments []*message.Message
 	for range 100 {
-		amendments = append(amendments, d.newChannel().Sign(hour, string(frame)))
+		amendments = append(amendments, d.signRetraction())
 	}
 	short, medium, long := d.signSingles(10, 100), d.signSingles(500, 1000), d.signSingles(10, 4000)
 	d.list(slices.Concat(amendments, short, medium, long)...)

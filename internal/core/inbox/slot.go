@@ -60,6 +60,8 @@ type slotTable struct {
 	traces  []*trace
 	// historyCursor: every earlier position from the floor on is done or has a slot.
 	historyCursor chain.Position
+	// amendmentCursor is the same for the amendments at a desk with a Budget.
+	amendmentCursor chain.Position
 }
 
 func newSlotTable() slotTable {
