@@ -51,6 +51,8 @@ type Receipt struct {
 	HasSpread bool `json:"has_spread,omitzero"`
 	// LinkedCount is the number of broadcasts that have spent the leak budget of the tip with Submission.Secret.
 	LinkedCount int `json:"linked_count,omitzero"`
+	// Revision orders the corrections and retractions of one tip.
+	Revision int `json:"revision,omitzero"`
 
 	// submission is set in a pending receipt from StoreSubmission.
 	submission *Submission
@@ -95,6 +97,8 @@ type Submission struct {
 	IsSigned bool
 	// LinkedCount is that of the latest Receipt for the tip's Secret. It keeps the leak budget beyond the node's retention.
 	LinkedCount int
+	// LastRevision is the highest Receipt.Revision for that Secret. A correction then supersedes those that the node lacks.
+	LastRevision int
 }
 
 // ErrOutcomeUnknown is wrapped by an error after which the broadcast may still
@@ -116,6 +120,9 @@ func (client *Client) Submit(ctx context.Context, submission Submission, timeout
 		"kind", string(submission.Kind), "to", submission.To)
 	if submission.IsSigned {
 		query.Set("signed", "true")
+	}
+	if submission.LastRevision != 0 {
+		query.Set("last_revision", strconv.Itoa(submission.LastRevision))
 	}
 	if submission.LinkedCount != 0 {
 		query.Set("linked_count", strconv.Itoa(submission.LinkedCount))
@@ -223,7 +230,7 @@ func (client *Client) refreshReceipt(ctx context.Context, receipt Receipt) (Rece
 		latest, err = client.Submit(ctx, lookup, 0)
 	}
 	// Only the answer to a submission describes the budget of its secret.
-	if latest.LinkedCount = receipt.LinkedCount; receipt.LinkedCount > int(receipt.Sequence) {
+	if latest.LinkedCount, latest.Revision = receipt.LinkedCount, receipt.Revision; receipt.LinkedCount > int(receipt.Sequence) {
 		latest.Remaining = receipt.Remaining
 	}
 	if latest.State == StatePending {

@@ -20,9 +20,9 @@ const defaultRetractionText = "The sender has retracted a tip."
 var parameterNamesByKind = map[client.Kind][]string{
 	client.KindTip:        {"channel", "new_channel", "expected_tag", "unlimited", "public", "last"},
 	client.KindQuestion:   {"to", "signed"},
-	client.KindAnswer:     {"to", "linked_count"},
-	client.KindCorrection: {"linked_count"},
-	client.KindRetraction: {"linked_count"},
+	client.KindAnswer:     {"to", "linked_count", "last_revision"},
+	client.KindCorrection: {"linked_count", "last_revision"},
+	client.KindRetraction: {"linked_count", "last_revision"},
 }
 
 func parseKind(query url.Values) (client.Kind, error) {
@@ -68,11 +68,13 @@ func parseConversationRequest(header http.Header, query url.Values) (parsed conv
 			return parsed, newError(client.CodeInvalidRequest, "to: %v", err)
 		}
 	}
-	linkedCount, err := strconv.ParseUint(cmp.Or(query.Get("linked_count"), "0"), 10, 30)
-	if err != nil {
-		return parsed, newError(client.CodeInvalidRequest, "linked_count is %.100q; expected that of the latest receipt", query.Get("linked_count"))
+	for name, variable := range map[string]*int{"linked_count": &parsed.LinkedCount, "last_revision": &parsed.LastRevision} {
+		value, err := strconv.ParseUint(cmp.Or(query.Get(name), "0"), 10, 30)
+		if err != nil {
+			return parsed, newError(client.CodeInvalidRequest, "%s is %.100q; expected that of the latest receipt", name, query.Get(name))
+		}
+		*variable = int(value)
 	}
-	parsed.LinkedCount = int(linkedCount)
 	parsed.IsSigned, err = parseFlag(query, "signed")
 	return parsed, err
 }

@@ -26,6 +26,7 @@ paths:
         - {name: kind, in: query, schema: {type: string, enum: [tip, question, answer, correction, retraction]}, description: "By default tip, the only kind with a channel. An answer, correction or retraction needs the secret of its tip."}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/Digest"}, description: "The ID of a question's tip, or of an answer's question."}
         - {name: signed, in: query, schema: {type: boolean}, description: "Show the recipient of a question this desk's name, as the operator has certified it."}
+        - {name: last_revision, in: query, schema: {type: integer, minimum: 0}, description: "The highest revision of a receipt for the secret. A correction then supersedes those that the node lacks."}
         - {name: linked_count, in: query, schema: {type: integer, minimum: 0}, description: "That of the latest receipt for the secret. It keeps the leak budget beyond the node's retention."}
         - {name: Treecast-Secret, in: header, schema: {$ref: "#/components/schemas/Secret"}, description: "Makes a tip accept replies and amendments, and a question accept answers."}
         - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}, description: "Makes a repeat the same broadcast, until 2 minutes after acceptance."}
@@ -456,6 +457,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Digest"}
         state: {type: string, enum: [pending, accepted, failed, cancelled]}
+        revision: {type: integer, minimum: 1, description: "Orders the corrections and retractions of one tip. Only the answer to a submission has it."}
         linked_count: {type: integer, minimum: 1, description: "The broadcasts that have spent the leak budget of the secret's tip. Only the answer to a submission has it."}
         has_spread: {type: boolean, description: "Present if gossip carries the pending broadcast, which then awaits only the directories."}
         tag: {$ref: "#/components/schemas/Digest"}

@@ -28,7 +28,7 @@ func (flag TipSecretFlag) broadcastAsAuthor(flags *BroadcastFlags, text *string,
 			return err
 		}
 	}
-	submission.LinkedCount = file.linkedCount
+	submission.LinkedCount, submission.LastRevision = file.linkedCount, file.lastRevision
 	return flags.broadcastSubmission(submission, text, file)
 }
 

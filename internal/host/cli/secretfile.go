@@ -21,7 +21,7 @@ const (
 	questionLabel = "secret_kind question"
 )
 
-var secretFileItem = regexp.MustCompile(`(` + secretPattern.String() + `)\b|tip_id ([0-9a-f]{64})|linked_count ([0-9]{1,9})`)
+var secretFileItem = regexp.MustCompile(`(` + secretPattern.String() + `)\b|tip_id ([0-9a-f]{64})|(linked_count|last_revision) ([0-9]{1,9})`)
 
 // secretFile has a secret, and lines that later commands append. No write can therefore lose the secret.
 type secretFile struct {
@@ -29,6 +29,7 @@ type secretFile struct {
 	secret        client.Secret
 	tipID         string
 	linkedCount   int
+	lastRevision  int
 	isForQuestion bool
 	// isNew: this process has created the file.
 	isNew bool
@@ -36,13 +37,15 @@ type secretFile struct {
 
 func parseSecretFile(content []byte) (file secretFile, err error) {
 	for _, item := range secretFileItem.FindAllStringSubmatch(string(content), -1) {
-		switch count, _ := strconv.Atoi(item[3]); {
+		switch count, _ := strconv.Atoi(item[4]); {
 		case item[1] != "" && file.secret != "":
 			return file, errors.New("it has several secrets; expected one")
 		case item[1] != "":
 			file.secret = client.Secret(item[1])
 		case item[2] != "":
 			file.tipID = item[2]
+		case item[3] == "last_revision":
+			file.lastRevision = max(file.lastRevision, count)
 		default:
 			file.linkedCount = max(file.linkedCount, count)
 		}
@@ -110,6 +113,9 @@ func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, s
 		return
 	}
 	lines := fmt.Sprintf("\nlinked_count %d\n", receipt.LinkedCount)
+	if receipt.Revision > 0 {
+		lines += fmt.Sprintf("last_revision %d\n", receipt.Revision)
+	}
 	if kind == "" {
 		lines += "tip_id " + receipt.ID + "\n"
 	}

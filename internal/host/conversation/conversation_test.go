@@ -169,6 +169,16 @@ func TestStatusIsTheSameInEveryOrderOfArrival(t *testing.T) {
 	}
 }
 
+func TestCorrectionSupersedesOneThatIsPendingAtAnotherDesk(t *testing.T) {
+	crashed, other, secret := newFixture(t), newFixture(t), drawSecret()
+	tip := crashed.deliverRequest(Request{Kind: client.KindTip, Secret: &secret})
+	older := crashed.signRequest(Request{Kind: client.KindCorrection, Secret: &secret})
+	other.appendMessages(tip)
+	newer := other.deliverRequest(Request{Kind: client.KindCorrection, Secret: &secret, LinkedCount: 2, LastRevision: 1})
+	other.appendMessages(older)
+	other.checkAmendment(tip, newer, client.StatusCorrected)
+}
+
 func TestRetractionLastsAsLongAsItsTip(t *testing.T) {
 	pinning, reordered, secret := newFixture(t), newFixture(t), drawSecret()
 	tip := pinning.deliverRequest(Request{Kind: client.KindTip, Secret: &secret})

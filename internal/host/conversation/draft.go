@@ -27,6 +27,8 @@ type Request struct {
 	To          message.ID
 	IsSigned    bool
 	LinkedCount int
+	// LastRevision is that of the client until the draft has its own.
+	LastRevision int
 }
 
 // Draft is a Request with all that its frame needs from the disk.

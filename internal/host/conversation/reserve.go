@@ -20,7 +20,7 @@ func (draft *Draft) reserveAuthor() error {
 }
 
 // chargeBudget reserves the next marker and revision, unless the budget is spent.
-// chargeBudget counts a broadcast that costs bits as several if the pools are small.
+// It counts a broadcast that costs bits as several if the pools are small.
 func (draft *Draft) chargeBudget(bits float64) (fields linkedFields, err error) {
 	index, author, b := &draft.log.index, draft.Secret.deriveAuthor(), draft.budget
 	draft.log.mutex.Lock()
@@ -32,7 +32,7 @@ func (draft *Draft) chargeBudget(bits float64) (fields linkedFields, err error) 
 	draft.LinkedCount = linkedCount + max(min(int(math.Round(bits/draft.slowBits)), draft.limit-linkedCount), 1)
 	fields.Marker = b.key.deriveMarker(draft.LinkedCount - b.channelLength)
 	recentRevision, _ := index.recentRevisions.Get(author)
-	revision := max(draft.latest.revision, draft.loggedRevision, recentRevision, index.pending[author].revision) + 1
+	revision := max(draft.latest.revision, draft.loggedRevision, recentRevision, index.pending[author].revision, uint32(draft.LastRevision)) + 1
 	if b.channelLength == 0 { // Other desks may have revisions that this one lacks.
 		fields.Marker, revision = b.fallbackKey.deriveMarker(draft.LinkedCount), max(revision, uint32(draft.LinkedCount))
 	}
@@ -40,6 +40,7 @@ func (draft *Draft) chargeBudget(bits float64) (fields linkedFields, err error) 
 	draft.release = func() { delete(index.pendingMarkers, fields.Marker) }
 	if draft.Kind != client.KindAnswer {
 		fields.Revision, index.pending[author] = revision, rank{frameKinds[draft.Kind], revision, index.end}
+		draft.LastRevision = int(revision)
 	}
 	return fields, nil
 }
@@ -83,6 +84,9 @@ func (draft *Draft) CompleteReceipt(receipt *client.Receipt) {
 		draft.log.mutex.Lock()
 		defer draft.log.mutex.Unlock()
 		receipt.LinkedCount, receipt.Remaining = max(draft.LinkedCount, draft.countLinked(draft.log.index.isMarkerRecent)), nil
+		if draft.Kind != client.KindAnswer {
+			receipt.Revision = max(draft.LastRevision, int(draft.latest.revision), int(draft.log.index.pending[draft.Secret.deriveAuthor()].revision))
+		}
 		if draft.budget.channelKind != channelUnlimited {
 			receipt.Remaining = new(max(draft.limit-receipt.LinkedCount, 0))
 		}

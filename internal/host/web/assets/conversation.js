@@ -84,12 +84,13 @@ function readSecret() {
   const { value } = getElement('secret');
   const secret = value.match(SECRET_PATTERN)?.[0];
   if (!secret) showOutcome(getElement('author-outcome'), `Enter a secret. It starts with “${SECRET_PREFIX}”.`);
-  return { secret, linkedCount: Math.max(0, ...[...value.matchAll(/linked_count (\d+)/g)].map((match) => match[1])) };
+  const readMaximum = (pattern) => Math.max(0, ...[...value.matchAll(pattern)].map((match) => match[1]));
+  return { secret, linkedCount: readMaximum(/linked_count (\d+)/g), lastRevision: readMaximum(/last_revision (\d+)/g) };
 }
 
 function sendAsAuthor(kind, to) {
-  const { secret, linkedCount } = readSecret();
-  if (secret) sendText(authorDialog, { secret, query: { kind, to, linked_count: linkedCount } });
+  const { secret, linkedCount, lastRevision } = readSecret();
+  if (secret) sendText(authorDialog, { secret, query: { kind, to, linked_count: linkedCount, last_revision: lastRevision } });
 }
 
 function createReplyElement(reply) {
