@@ -26,7 +26,8 @@ type body struct {
 	Signature  [ed25519.SignatureSize]byte
 }
 
-var payloadSize = len(Prefix) + base64.RawStdEncoding.EncodedLen(binary.Size(body{}))
+// PayloadSize is the size of every canary.
+var PayloadSize = len(Prefix) + base64.RawStdEncoding.EncodedLen(binary.Size(body{}))
 
 func (canary body) computeDigest() [sha256.Size]byte {
 	return sha256.Sum256(append([]byte(Prefix), canary.Nonce[:]...))
@@ -43,7 +44,7 @@ func NewPayload(signer roster.Signer) []byte {
 
 // IsCanary reports whether a signing key of operator made payload.
 func IsCanary(operator keys.OperatorPublic, payload []byte) bool {
-	if len(payload) != payloadSize || !bytes.HasPrefix(payload, []byte(Prefix)) {
+	if len(payload) != PayloadSize || !bytes.HasPrefix(payload, []byte(Prefix)) {
 		return false
 	}
 	var canary body

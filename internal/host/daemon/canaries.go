@@ -19,6 +19,7 @@ func getHiddenPayloads(settings config.Node) *store.HiddenPayloads {
 	}
 	return &store.HiddenPayloads{
 		Prefix:   []byte(canary.Prefix),
+		MaxSize:  canary.PayloadSize,
 		IsHidden: func(payload []byte) bool { return canary.IsCanary(settings.OperatorKey, payload) },
 	}
 }

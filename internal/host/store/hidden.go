@@ -10,6 +10,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
 )
 
 const (
@@ -22,8 +23,9 @@ const (
 
 // HiddenPayloads describes the messages that readers never get, so that a GapRetention does not count them.
 type HiddenPayloads struct {
-	// Prefix starts every payload for which IsHidden is true.
+	// Prefix starts every payload for which IsHidden is true, and MaxSize bounds it.
 	Prefix   []byte
+	MaxSize  int
 	IsHidden func(payload []byte) bool
 }
 
@@ -107,7 +109,12 @@ func (log *diskLog) recordHiddenPositions(end inbox.Position) {
 	hidden.ranges = slices.Clone(hidden.ranges)
 	hasPrefix := func(record []byte) bool { return bytes.Contains(record, payloads.Prefix) }
 	var batch recordBatch
+	defer batch.files.closeFiles()
 	for position := max(hidden.End, log.Start()); position < end && err == nil; runtime.Gosched() {
+		if largeCount := log.countLargeMessages(position, end, payloads.MaxSize); largeCount > 0 {
+			position += largeCount
+			continue
+		}
 		count := min(end-position, hiddenBatchCount)
 		if log.readRecordBatch(position, int(count), &batch) && !slices.ContainsFunc(batch.records, hasPrefix) {
 			position += count
@@ -131,6 +138,18 @@ func (log *diskLog) recordHiddenPositions(end inbox.Position) {
 		// Retention must go on, because it frees a full disk. The next removal repeats the write.
 		_ = replaceFile(log.files, log.getPath(hiddenName), hidden.encode(log.options.Network), fileMode)
 	}
+}
+
+// countLargeMessages returns how many entries from first on have payloads above size, as far as one read of the index shows.
+func (log *diskLog) countLargeMessages(first, end inbox.Position, size int) (count inbox.Position) {
+	summaries, _ := log.readSummaries(first, int(min(end-first, 4*hiddenBatchCount))) // After an error the caller reads the records.
+	for _, summary := range summaries {
+		if summary.kind != kindMessage || int(summary.size) <= maxRecordSize-message.MaxPayloadSize+size {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // countVisibleEntries returns the number of removed entries in [first, end) that are not known to be hidden.

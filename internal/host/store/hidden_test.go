@@ -11,10 +11,15 @@ import (
 )
 
 func TestRetentionGapCountsNoHiddenMessage(t *testing.T) {
-	const tipSize, hiddenSize = 10, 11
+	checkRetentionGapCounts(t, 10, 11)
+	checkRetentionGapCounts(t, 4000, 1000) // The index alone shows that these tips are visible.
+}
+
+func checkRetentionGapCounts(t *testing.T, tipSize, hiddenSize int) {
 	synctest.Test(t, func(t *testing.T) {
 		files := newMemoryFileSystem()
 		options := Options{files: files, RetentionAge: time.Hour, HiddenPayloads: &HiddenPayloads{
+			MaxSize:  hiddenSize,
 			IsHidden: func(payload []byte) bool { return len(payload) == hiddenSize },
 		}}
 		store := openStore(t, testDirectory, options)
