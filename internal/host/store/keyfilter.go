@@ -10,11 +10,11 @@ import (
 // to them, and each of its keys is looked up several times before it is in the log. FindVersion needs the others.
 const liveHourCount = 2
 
-// keyFilter is a Bloom filter of one byte per key, with about 3% false positives.
-// A key sets four bits of one word. Short IDs are uniform, so they are not hashed.
-type keyFilter []uint64
+// Each false positive costs a read. These densities, in keys per word, give about 0.5% and 3% of them.
+const liveFilterDensity, earlierFilterDensity = 4, 8
 
-func newKeyFilter(keyCount uint32) keyFilter { return make(keyFilter, keyCount/8+1) }
+// keyFilter is a Bloom filter. A key sets four bits of one word. Short IDs are uniform, so they are not hashed.
+type keyFilter []uint64
 
 func (filter keyFilter) locateBits(short message.ShortID) (word *uint64, mask uint64) {
 	index, _ := bits.Mul64(uint64(short), uint64(len(filter)))
@@ -31,9 +31,16 @@ func (filter keyFilter) mayContain(short message.ShortID) bool {
 	return *word&mask == mask
 }
 
+func (opened *keyFile) countFilterWords(density int) int { return int(opened.KeyCount)/density + 1 }
+
+func (opened *keyFile) needsFilter(density int) bool {
+	filter := opened.filter.Load()
+	return opened.isIntact() && (filter == nil || len(*filter) != opened.countFilterWords(density))
+}
+
 // buildFilter sets no filter unless it has read every key.
-func (opened *keyFile) buildFilter() {
-	filter := newKeyFilter(opened.KeyCount)
+func (opened *keyFile) buildFilter(density int) {
+	filter := make(keyFilter, opened.countFilterWords(density))
 	if err := opened.visitKeys(func(entry keyEntry) { filter.add(entry.short) }); err == nil && opened.isIntact() {
 		opened.filter.Store(&filter)
 	}
@@ -54,15 +61,16 @@ func (log *diskLog) updateKeyFilters() {
 	var earlier *keyFile
 	for _, opened := range files {
 		switch {
-		case opened.filter.Load() != nil || !opened.isIntact():
 		case latestHour-opened.Hour < liveHourCount:
-			opened.buildFilter()
-		case earlier == nil || opened.Hour > earlier.Hour:
+			if opened.needsFilter(liveFilterDensity) {
+				opened.buildFilter(liveFilterDensity)
+			}
+		case opened.needsFilter(earlierFilterDensity) && (earlier == nil || opened.Hour > earlier.Hour):
 			earlier = opened
 		}
 	}
 	if earlier != nil {
-		if earlier.buildFilter(); earlier.filter.Load() != nil {
+		if earlier.buildFilter(earlierFilterDensity); !earlier.needsFilter(earlierFilterDensity) {
 			log.maintenanceSignal.send()
 		}
 	}

@@ -43,8 +43,8 @@ func TestAllHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T) {
 				falsePositiveCount++
 			}
 		}
-		if falsePositiveCount > keysPerHour/10 {
-			t.Errorf("%d of %d missing keys passed the filter; expected about 3%%", falsePositiveCount, keysPerHour)
+		if falsePositiveCount > keysPerHour/50 {
+			t.Errorf("%d of %d missing keys passed the filter; expected about 0.5%%", falsePositiveCount, keysPerHour)
 		}
 	})
 }
