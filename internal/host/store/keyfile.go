@@ -213,6 +213,17 @@ func (opened *keyFile) visitKeys(visit func(keyEntry)) error {
 	return mergeKeySources([]keySource{opened.newSource()}, visit)
 }
 
+// verifyBlocks reads the file as visitKeys does, but decodes no key.
+func (opened *keyFile) verifyBlocks() error {
+	buffer := new([keyBlockSize]byte)
+	for blockIndex := range opened.getBlockCount() {
+		if _, err := opened.readBlock(blockIndex, buffer); err != nil && !isBadPage(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 func (opened *keyFile) close() {
 	if opened.file != nil {
 		closeQuietly(opened.file)

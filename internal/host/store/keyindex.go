@@ -183,7 +183,7 @@ func (log *diskLog) verifyKeyFiles(end inbox.Position) error {
 	log.mutex.Unlock()
 	for _, opened := range files {
 		if max(start, opened.First) < min(end, opened.End) {
-			if err := opened.visitKeys(func(keyEntry) {}); err != nil {
+			if err := opened.verifyBlocks(); err != nil {
 				return fmt.Errorf("verify a key file: %w", err)
 			}
 		}
