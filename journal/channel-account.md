@@ -75,3 +75,7 @@ All runs have 1,000 peers. A client continues in a new channel once a receipt ha
 | The same with `--behavior-count 52`, which that monitor caught within 2 minutes | 28.0 s | They ended after 8 to 10 tips | 55 of 7,568 |
 | The [shortened main job](cost-of-checkpoints.md#1000-real-processes), whose droppers are excluded | 17.3 s | They had 7 tips at most | 20 of 5,181 |
 | The same in a build that takes every checkpoint for late | 17.3 s | | 49 of 5,181 |
+| That build, once a submission needed only the bits of its first window | 17.3 s | They had 6 tips at most | 19 of 5,181 |
+| `conversation.toml`, seed 2, with the final prices and the monitor's disputes. Tips were 11 s apart, with the same churn per channel | **30.1 s** | 287 of 307 reached 15 tips, and 1.0% (0.4 to 3.0) of those were named | 3 of 4,607 |
+| The same with `--behavior-count 52`, which that monitor catches within seconds | 18.7 s | **They ended after 6 to 8 tips** | 9 of 4,607 |
+| `split-directory.toml` | 24.0 s | 0.4% (0.1 to 1.5) of the channels of 8 were named | 429 of 12,539 |
