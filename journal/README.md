@@ -69,6 +69,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [A flood below the threshold rate](floods-on-thin-uplinks.md)
 - [Gossip's latency against its floor](gossip-latency.md)
 - [Gossip's overhead and latency](gossip-overhead.md)
+- [Pushing a message while it is rare](gossip-push.md)
 - [Gossip as acknowledged streams of each node's log](gossip-streams.md)
 - [Bounding one member's flood without learning who sends](member-floods.md)
 - [The CPU cost of a delivery](node-cost.md)
