@@ -11,7 +11,7 @@ import (
 )
 
 // tunedSettings is the result of the search command. See journal/gossipsub-settings.md.
-const tunedSettings = "d=0 dlo=0 dhi=0"
+const tunedSettings = "d=0 dlo=0 dhi=0 dlazy=3 factor=0 dials=4 heartbeat=3s batch=2 nagle=true id=8 gogc=400"
 
 // Settings are the choices of a GossipSub network. Their text form lists those that differ
 // from the defaults, such as "d=2 dlo=1 dhi=3".
