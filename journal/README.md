@@ -73,6 +73,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Gossip as acknowledged streams of each node's log](gossip-streams.md)
 - [Bounding one member's flood without learning who sends](member-floods.md)
 - [The CPU cost of a delivery](node-cost.md)
+- [GossipSub's cheapest settings](gossipsub-settings.md)
 - [Surviving a flash crowd without slowing a normal day](overload-control.md)
 - [50,000 nodes on real machines](real-machine-scale.md)
 

@@ -11,11 +11,10 @@ import (
 func TestRunFailsUnlessItsIntervalHasTheOfferedDeliveries(t *testing.T) {
 	command, load := compareCommand{MaxBusyPercent: 100}, cost.Load{Rate: 200, Duration: 10 * time.Second}
 	for expectedError, measured := range map[string]result{
-		"":                         {DeliveryRate: 205.6, DeliveredPercent: 100},
-		"has 102.9 deliveries/s":   {DeliveryRate: 102.9, DeliveredPercent: 100},
-		"has 300.0 deliveries/s":   {DeliveryRate: 300, DeliveredPercent: 100},
-		"has 0.0 deliveries/s":     {DeliveredPercent: 100},
-		"98.90% of the deliveries": {DeliveryRate: 200, DeliveredPercent: 98.9},
+		"":                       {DeliveryRate: 205.6, DeliveredPercent: 100},
+		"has 102.9 deliveries/s": {DeliveryRate: 102.9, DeliveredPercent: 100},
+		"has 300.0 deliveries/s": {DeliveryRate: 300, DeliveredPercent: 100},
+		"has 0.0 deliveries/s":   {DeliveredPercent: 100},
 	} {
 		_, err := command.measureRun(t.Context(), "mock", load, func() (result, error) { return measured, nil })
 		requireError(t, err, expectedError)

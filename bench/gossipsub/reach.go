@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/host"
@@ -21,6 +22,9 @@ const (
 	reachDuration    = 15 * time.Second
 	reachPayloadSize = 32
 )
+
+// maxTimerLag is how late this process's timers may fire before a missed delivery says nothing about the settings.
+const maxTimerLag = 3 * time.Second
 
 type reachCommand struct {
 	Settings string `arg:"" optional:"" help:"Such as 'd=2 dlo=1 dhi=3' (default: the search's result)."`
@@ -83,6 +87,8 @@ func measureReach(parent context.Context, nodeCount int, faults faultFlags, sett
 		return reach{}, err
 	}
 	load.Start = time.Now()
+	var isSaturated atomic.Bool
+	go detectSaturation(ctx, &isSaturated)
 	var publishers errgroup.Group
 	for _, honest := range subscribers[:load.CountHonestNodes()] {
 		publishers.Go(func() error { return honest.publishShare(ctx, load.Start) })
@@ -91,7 +97,19 @@ func measureReach(parent context.Context, nodeCount int, faults faultFlags, sett
 	if err := errors.Join(publishers.Wait(), waitForSubscriptions(ctx, subscribers[:load.CountOnlineNodes()], edges)); err != nil {
 		return reach{}, err
 	}
-	return drainAndCheck(ctx, load, func(index int) ([]Delivery, error) { return subscribers[index].listDeliveries(), nil })
+	reached, err := drainAndCheck(ctx, load, func(index int) ([]Delivery, error) { return subscribers[index].listDeliveries(), nil })
+	if err == nil && !reached.isSufficient() && isSaturated.Load() {
+		err = fmt.Errorf("timers fired over %v late among %d nodes; use fewer nodes or more cores", maxTimerLag, nodeCount)
+	}
+	return reached, err
+}
+
+func detectSaturation(ctx context.Context, isSaturated *atomic.Bool) {
+	for wakeTime := time.Now(); sleepUntil(ctx, wakeTime) == nil; wakeTime = wakeTime.Add(drainPollInterval) {
+		if time.Since(wakeTime) > maxTimerLag {
+			isSaturated.Store(true)
+		}
+	}
 }
 
 func connectHosts(ctx context.Context, network mocknet.Mocknet, hosts []host.Host, edges [][2]int) error {

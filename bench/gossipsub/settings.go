@@ -10,6 +10,9 @@ import (
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 )
 
+// defaultMeshSettings spends memory to save CPU time.
+const defaultMeshSettings = "gogc=400"
+
 // tunedSettings is the result of the search command. See journal/gossipsub-settings.md.
 const tunedSettings = "d=0 dlo=0 dhi=0 dlazy=3 factor=0 dials=4 heartbeat=3s batch=2 nagle=true id=8 gogc=400"
 

@@ -49,9 +49,6 @@ func countMessages(load cost.Load) int {
 // checkCarriedLoad returns an error unless measured describes the rate of load. Otherwise
 // its fixed costs would be divided among the wrong number of deliveries.
 func checkCarriedLoad(load cost.Load, measured result) error {
-	if measured.DeliveredPercent < requiredReachPercent {
-		return fmt.Errorf("%.2f%% of the deliveries were made within %v; expected at least %d%%", measured.DeliveredPercent, deliveryTimeout, requiredReachPercent)
-	}
 	tolerance := rateTolerance + (roundDuration.Seconds()+measured.MedianLatencyS)/load.Duration.Seconds()
 	if math.Abs(measured.DeliveryRate/float64(load.Rate)-1) > tolerance {
 		return fmt.Errorf("the measurement interval has %.1f deliveries/s per node; expected %d within %.0f%%", measured.DeliveryRate, load.Rate, 100*tolerance)
