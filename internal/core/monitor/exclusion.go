@@ -31,16 +31,21 @@ func (monitor *Monitor) updateExclusions(now clock.Local) {
 	monitor.recentExclusionCount = 0
 	for rank := range monitor.Roster.RelayCount() {
 		relay := monitor.Roster.Relay(rank)
-		switch record := &monitor.standings[relay]; {
+		record := &monitor.standings[relay]
+		switch {
 		case monitor.isOffline(now, relay):
 			monitor.excuseOutage(relay)
-		case record.isPortClosed:
-			record.excludeWithoutTerm(0)
+			continue
 		case record.isExcluded && record.cause.score > 0 && now.Sub(record.excludedAt) <= reviewDuration+monitor.reportDelay:
 			monitor.reviewExclusion(record)
 		case record.isExcluded:
 			record.readmitIfDue(now)
-		case record.hasLossAfter(now.Add(-reviewDuration)):
+		}
+		// A relay can lie about its port, so that neither ends a review nor hides a loss.
+		if record.isPortClosed {
+			record.excludeWithoutTerm(0)
+		}
+		if (!record.isExcluded || !record.hasTerm) && record.hasLossAfter(now.Add(-reviewDuration)) {
 			candidates = append(candidates, monitor.findEvidence(relay))
 		}
 	}

@@ -210,6 +210,32 @@ func TestRelayIsLeftOutWhileItsPortIsClosed(t *testing.T) {
 	}
 }
 
+func TestDropperCannotEraseItsDisputesByReportingAClosedPort(t *testing.T) {
+	const dropper, secondCount = 80, 300
+	for name, isClosed := range map[string]func(second, leftOutSeconds int) bool{
+		"never":                func(int, int) bool { return false },
+		"periodically":         func(second, _ int) bool { return second%4 < 2 },
+		"after each exclusion": func(_, leftOutSeconds int) bool { return leftOutSeconds > 0 && leftOutSeconds < 8 },
+	} {
+		for _, hasAlert := range []bool{false, true} {
+			f, leftOutSeconds, pooledSeconds := newFixture(t), 0, 0
+			f.isLost = func(from, _ roster.Index) bool { return from == dropper || hasAlert && f.random.Float64() < 0.06 }
+			for range secondCount {
+				if f.closedRelay = memberCount; isClosed(f.second, leftOutSeconds) {
+					f.closedRelay = dropper
+				}
+				f.run(1)
+				if leftOutSeconds++; f.countLeftOut(dropper, dropper) == 0 {
+					leftOutSeconds, pooledSeconds = 0, pooledSeconds+1
+				}
+			}
+			if t.Logf("%s, alert %t: in the pools for %d of %d s", name, hasAlert, pooledSeconds, secondCount); pooledSeconds > secondCount/6 {
+				t.Errorf("%s: expected at most %d s", name, secondCount/6)
+			}
+		}
+	}
+}
+
 func TestRelayThatRecoversReturnsAndLaterEachTime(t *testing.T) {
 	f := newFixture(t)
 	runUntil := func(expectedCount int) (secondCount int) {
@@ -247,10 +273,16 @@ func TestFramingHardlyRaisesTheColludersShare(t *testing.T) {
 		f.isLost = func(from, to roster.Index) bool {
 			return isColluder(from) && isVictim(to) || isVictim(from) && isColluder(to)
 		}
-		shareSum := 0.0
+		shareSum, victimCount, colluderCount := 0.0, 0, 0
 		for range 60 {
 			f.run(10)
 			shareSum += f.getColluderShare()
+			victimCount, colluderCount = victimCount+f.countLeftOut(0, 79), colluderCount+f.countLeftOut(80, 99)
+		}
+		// The share alone would allow 3.7 victims for each colluder that is left out.
+		t.Logf("%+v: %.1f victims and %.1f colluders are left out on average", attack, float64(victimCount)/60, float64(colluderCount)/60)
+		if victimCount > colluderCount+60 || victimCount > 14*60 {
+			t.Errorf("%+v: expected at most one more victim than colluders, and at most 14", attack)
 		}
 		if mean := shareSum / 60; mean > maxShare {
 			t.Errorf("%+v: the colluders are %.3f of the pools on average; expected at most %.3f", attack, mean, maxShare)

@@ -96,12 +96,15 @@ func (record *standing) hasServedTerm(now clock.Local) bool {
 
 // readmitIfDue settles the disputes for which the relay was excluded. Its debt remains.
 func (record *standing) readmitIfDue(now clock.Local) {
-	if record.owedPassCount > 0 || record.cause.class != anyClass || !record.hasServedTerm(now) {
+	if record.isPortClosed || record.owedPassCount > 0 || record.cause.class != anyClass || !record.hasServedTerm(now) {
+		return
+	}
+	if record.isExcluded, record.isListed = false, false; !record.hasTerm {
 		return
 	}
 	past := &record.histories[record.cause.role]
 	for _, lost := range past.disputes {
 		lost.ends[record.cause.role.getOpposite()].isCleared = true
 	}
-	record.isExcluded, record.isListed, record.readmittedAt, past.disputes = false, false, now, nil
+	record.readmittedAt, past.disputes = now, nil
 }
