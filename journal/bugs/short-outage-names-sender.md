@@ -17,4 +17,7 @@ that has just returned are right for it. With the outbox's delays and a model of
 **Narrowed.** A returning desk now [holds](../../docs/protocol.md#the-hold) its tips in proportion to its outage, so the first tips after a return are no longer likely to be its own. That bounds how often an accusation is right.
 It does not lower the share of waiting tips for which the constant guess is right: by calculation, a minute leaves 92% named and P4 needs 2 hours. The test is `TestBroadcastsAroundAnOutageLeaveUniformlyAfterIt`.
 
-Expected failure: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage`.
+**The hold is not stored**, so another restart ends it for the tips that were submitted since the return. After an outage of 14 hours among 1,000 members, 20 of 20 then left within 2 minutes, where one in 30 should.
+A fix must store its end within the reserve of an upgraded outbox, and erase it afterwards, because it dates the tips.
+
+Expected failures: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage` and `TestRestartDoesNotEndTheHoldOfANewBroadcast`.

@@ -9,6 +9,7 @@ import (
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/rostertest"
 )
@@ -247,4 +248,27 @@ func TestRestartDoesNotForgetTheSplitRoundOfAPendingBroadcast(t *testing.T) {
 	f.catchUp()
 	f.assertRefused(outbox.Submission{Payload: tip, Channel: "pending"}, outbox.ErrChannelExhausted)
 	f.assertContinuesAfter(idle)
+}
+
+func TestLongQueueOfAChannelIsNotDeferred(t *testing.T) {
+	for _, isRestart := range []bool{false, true} {
+		f := newMergingFixture(t)
+		f.SetRoster(rostertest.NewNetwork(t, 1000, func(parameters *roster.Parameters, _ []roster.Member) {
+			*parameters = f.Roster.Parameters
+			parameters.MaxChannelLength = 45 // as among 50,000 members
+		}).Roster)
+		f.submitMany(outbox.Submission{Payload: make([]byte, message.MaxPayloadSize), Channel: "a"}, 45)
+		if isRestart {
+			f.restart()
+			f.round += treeRounds + retryRounds
+		}
+		f.SetConditions(outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1, ArrivalProbability: 1})
+		f.Tick(f.getTime())
+		for range 45 {
+			f.offerWindow()
+		}
+		if f.HasDeferred() {
+			t.Errorf("restart %t: a broadcast is deferred before any retry", isRestart)
+		}
+	}
 }

@@ -56,9 +56,10 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 		count = outbox.getTreeCharge()
 	}
 	count *= float64(sent.burst.size)
+	// A channel's account has paid for the first burst of each broadcast, so a long queue alone defers nothing.
+	isPrepaid := sent.burstCount == 1 && sent.Renewal.IsUnsent
 	for _, linked := range outbox.entries {
-		// A channel's account has paid for the first burst of each broadcast, so a long queue alone defers nothing.
-		if (linked.Receipt.Tag != sent.Receipt.Tag || linked != sent && sent.prepaidBits != 0) && !slices.Contains(sent.sharers, linked) || linked.Message == nil {
+		if (linked.Receipt.Tag != sent.Receipt.Tag || linked != sent && isPrepaid) && !slices.Contains(sent.sharers, linked) || linked.Message == nil {
 			continue
 		}
 		if linked.ArrivalCount += count; linked.ArrivalCount >= maxArrivalCount {

@@ -21,7 +21,7 @@ func (outbox *Outbox) drawHold(now clock.Instant) {
 	}
 	backlogFrom := cmp.Or(outbox.uptime.currentUntil, outbox.storedHeadTime, now.Network)
 	for _, waiting := range outbox.entries {
-		if waiting.Renewal.IsUnsent { // A restart during a hold must not shorten it.
+		if waiting.Renewal.IsUnsent { // It may have waited through an earlier outage too.
 			backlogFrom = min(backlogFrom, waiting.SubmittedAt)
 		}
 	}

@@ -1,10 +1,12 @@
 package outbox_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/testutil/knownbug"
 )
 
 // Among 1,000 members, an outage of 14 minutes gives holds of up to a minute.
@@ -48,4 +50,28 @@ func TestUnlimitedChannelIsNotHeld(t *testing.T) {
 	sent := f.submitMany(outbox.Submission{Payload: tip, Channel: "open", IsUnlimited: true}, 1)[0]
 	f.runUntil(f.round + 1)
 	f.assertAttempts(sent, f.round)
+}
+
+// An outage of 14 hours gives holds of up to an hour, of which a thirtieth end within 2 minutes.
+func TestRestartDoesNotEndTheHoldOfANewBroadcast(t *testing.T) {
+	const trialCount, outageRounds = 20, 14 * roundsPerHour
+	f, sentCount := newMeteredFixture(t, 1000, 1000), 0
+	for range trialCount {
+		f.round = 0
+		f.resetNetwork()
+		f.publishCheckpoint()
+		outages["restart"](f, outageRounds)
+		f.publishCheckpoint()
+		f.runUntil(f.round + 1)
+		waiting := f.submit("")
+		f.runUntil(f.round + 30)
+		f.restart()
+		f.runUntil(outageRounds + 120)
+		sentCount += min(len(f.attemptRounds[waiting.ID()]), 1)
+	}
+	var violation error
+	if sentCount > trialCount/4 {
+		violation = fmt.Errorf("%d of %d broadcasts left within 2 minutes of the node's return", sentCount, trialCount)
+	}
+	knownbug.ExpectFailure(t, "short-outage-names-sender", violation)
 }

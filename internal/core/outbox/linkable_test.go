@@ -102,3 +102,17 @@ func TestMessageGetsOneTreeOfATurn(t *testing.T) {
 		}
 	}
 }
+
+func TestSteadySubmissionsDoNotStarveABurstOfWindows(t *testing.T) {
+	f := newMeteredFixture(t, 1000, 1000)
+	sent := f.submit("a")
+	f.runUntil(15) // The third burst has sent the first of its two windows.
+	f.receive(sent)
+	for range 30 {
+		other := f.submit("")
+		f.runUntil(f.round + 1)
+		f.receive(other)
+		f.confirmSpread()
+	}
+	f.assertState(sent, outbox.StateAccepted)
+}

@@ -291,17 +291,22 @@ func TestManyArrivalsDoNotShortenTheDeferralAfterAnOutage(t *testing.T) {
 }
 
 func TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited(t *testing.T) {
-	for name, f := range map[string]*fixture{"small network": newFixture(t), "large network": newRenewingFixture(t)} {
-		t.Log(name)
-		waiting := []*message.Message{f.submit(""), f.submit("a"), f.submit("a")}
-		outages["restart"](f, 8*roundsPerHour)
-		f.runUntil(f.round + 2)
-		outages["restart"](f, 1000*roundsPerHour)
-		f.directory.header.FirstOpenHour, f.directory.isRunning = startHour+990, true
-		f.skipHistory()
-		sent := f.runUntilSent(waiting...)
-		f.assertRenewed(sent...)
-		f.assertAcceptedOnReturn(sent...)
+	for _, isCleanStop := range []bool{false, true} {
+		for name, f := range map[string]*fixture{"small network": newFixture(t), "large network": newRenewingFixture(t)} {
+			t.Logf("%s, clean stop %t", name, isCleanStop)
+			waiting := []*message.Message{f.submit(""), f.submit("a"), f.submit("a")}
+			f.stored.IsFromCleanStop = isCleanStop
+			outages["restart"](f, 8*roundsPerHour)
+			f.runUntil(f.round + 2)
+			f.stored.IsFromCleanStop = isCleanStop
+			outages["restart"](f, 1000*roundsPerHour)
+			// Only a crash, which can lose the record of a burst, makes the broadcast await the directories.
+			f.directory.header.FirstOpenHour, f.directory.isRunning = startHour+990, !isCleanStop
+			f.skipHistory()
+			sent := f.runUntilSent(waiting...)
+			f.assertRenewed(sent...)
+			f.assertAcceptedOnReturn(sent...)
+		}
 	}
 }
 
