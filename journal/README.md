@@ -103,5 +103,6 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Review of loosened checks](review-of-loosened-checks.md)
 - [Recovering tips that strict mode refused](review-of-refusals.md)
 - [Review of the tests that checkpoints changed](review-of-the-checkpoints-tests.md)
+- [Review of the tests that the new trees changed](review-of-the-trees-tests.md)
 - [The simulator's engine](simulator-engine.md)
 - [A checker that says what it has not shown](stricter-checker.md)

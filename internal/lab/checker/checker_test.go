@@ -51,7 +51,7 @@ func newFixture(t *testing.T) *fixture {
 	var receipts []outbox.Receipt
 	for number := range submissionCount {
 		plan.Submissions = append(plan.Submissions, scenario.Submission{Number: number, At: time.Duration(number) * second, PayloadSize: 100})
-		receipts = append(receipts, outbox.Receipt{ID: message.ID{byte(number)}, Sequence: uint32(number + 1)})
+		receipts = append(receipts, outbox.Receipt{ID: message.ID{byte(number)}, Sequence: uint32(number + 1), Remaining: 1})
 	}
 	plan.Submissions[oneShot].Channel = scenario.None
 	receipts[oneShot].Tag, receipts[oneShot].Sequence = message.Tag{1}, 1
@@ -471,6 +471,19 @@ func BenchmarkFullScale(b *testing.B) {
 		report := checker.BuildReport(Measurements{End: endTime})
 		if len(report.Violations) > 0 || report.Deliveries != plan.PeerCount*len(messages) || *report.SubmitTo99MaxS != 4.95 {
 			b.Fatal(report.FormatSummary())
+		}
+	}
+}
+
+func TestNewTagNeedsTheEndOfTheChannelAndIsCounted(t *testing.T) {
+	for remainingCount := range 2 {
+		f := newFixture(t)
+		f.receipts[0].Remaining = remainingCount
+		f.receipts[1].Tag, f.receipts[1].Sequence = message.Tag{2}, 1
+		f.accept(0, 1)
+		f.deliverToAll(0, 1)
+		if report := f.BuildReport(f.measurements); report.Reordered != remainingCount || report.ChannelsEndedEarly != 1-remainingCount {
+			t.Errorf("after a receipt with %d remaining broadcasts:\n%s", remainingCount, report.FormatSummary())
 		}
 	}
 }

@@ -117,6 +117,7 @@ func (checker *Checker) checkOrder(report *Report, excesses excesses) {
 		hasSameTag := func(other int) bool { return checker.broadcasts[other].receipt.tag == record.receipt.tag }
 		if hadEnded && record.receipt.sequence == 1 && !slices.ContainsFunc(storedByChannel[planned.Channel], hasSameTag) { // The client has opened a new channel.
 			storedByChannel[planned.Channel], hasEnded[planned.Channel] = nil, record.isBudgetEnd
+			report.ChannelsEndedEarly++
 		}
 		for _, other := range storedByChannel[planned.Channel] {
 			if !isNumberedInOrder(record, &checker.broadcasts[other]) && !checker.canBeForked(number, other, excesses) {

@@ -56,6 +56,8 @@ type Report struct {
 	NotApplied    []string     `json:"not_applied"`
 
 	Outcomes
+	// ChannelsEndedEarly counts those whose client had to continue in a new one.
+	ChannelsEndedEarly int `json:"channels_ended_early,omitempty"`
 
 	Lost                int `json:"lost"`
 	Late                int `json:"late"`

@@ -16,6 +16,9 @@ func (report *Report) FormatSummary() string {
 		fmt.Sprintf("  deliveries %d: lost %d, late %d, duplicates %d, corrupt %d, reordered %d, gaps %d",
 			report.Deliveries, report.Lost, report.Late, report.Duplicates, report.Corrupt, report.Reordered, report.Gaps),
 	}
+	if report.ChannelsEndedEarly > 0 {
+		lines = append(lines, fmt.Sprintf("  %d channels ended early, and their clients continued in new ones", report.ChannelsEndedEarly))
+	}
 	for _, figure := range []struct {
 		format string
 		values []*float64

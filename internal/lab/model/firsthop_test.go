@@ -15,8 +15,13 @@ import (
 func TestSparingModelMatchesExplicitSuspects(t *testing.T) {
 	const suspectCount, cellCount, windowCount, trialCount, colluderShare, naturalFailure = 200, 10, 12, 3000, 0.22, 0.02
 	getFailure := func(dropCount int) float64 { return naturalFailure + (1-naturalFailure)*float64(dropCount)/cellCount }
-	for _, policy := range []FirstHopPolicy{{SelectionCellCount: 3}, {LeadingShare: 0.5, LeadingCellCount: 6}} {
-		random := rand.New(rand.NewPCG(1, 2))
+	adaptive := FirstHopPolicy{LeadingShare: 0.5, LeadingCellCount: 6}
+	for _, test := range []struct {
+		policy FirstHopPolicy
+		// Several observations of one attempt need the importance weight.
+		observationCount int
+	}{{FirstHopPolicy{SelectionCellCount: 3}, 1}, {adaptive, 1}, {adaptive, 2}} {
+		policy, random := test.policy, rand.New(rand.NewPCG(1, 2))
 		sampleDrops := func(selectionCellCount int) (dropCount int) {
 			for index := range cellCount {
 				if (index < selectionCellCount || dropCount > 0) && random.Float64() < colluderShare {
@@ -28,7 +33,7 @@ func TestSparingModelMatchesExplicitSuspects(t *testing.T) {
 		drops := policy.computeDrops(cellCount, colluderShare)
 		outcomes := source{[]observation{
 			drops.newObservation(0, getFailure), drops.newObservation(0, func(dropCount int) float64 { return 1 - getFailure(dropCount) }),
-		}, 1}
+		}, test.observationCount}
 		var computed, sampled mean
 		for range trialCount {
 			scores, suspects := newScoreDistribution(1), make([]explicitSuspect, suspectCount)
@@ -37,33 +42,47 @@ func TestSparingModelMatchesExplicitSuspects(t *testing.T) {
 			}
 			for range windowCount {
 				scores.addAttempt(policy.LeadingShare, outcomes.drawObservations(random))
-				attackSuspects(suspects, policy, random, func(count int) float64 { return getFailure(sampleDrops(count)) })
+				attackSuspects(suspects, policy, test.observationCount, random, func(count int) float64 { return getFailure(sampleDrops(count)) })
 			}
 			computed.add(scores.computeNamedProbability(suspectCount))
 			sampled.add(map[bool]float64{true: 1}[slices.MinFunc(suspects, compareSuspects).isSender])
 		}
 		expected := sampled.getEstimate()
-		checkClose(t, fmt.Sprintf("named share under %+v", policy), computed.getEstimate().Share, expected.Share, 2*expected.Margin)
+		t.Logf("%+v: computed %.4f, sampled %.4f", test, computed.getEstimate(), expected)
+		checkClose(t, fmt.Sprintf("named share under %+v", test), computed.getEstimate().Share, expected.Share, 2*expected.Margin)
 	}
 }
 
 type explicitSuspect struct {
 	isSender           bool
+	selectionCellCount int
 	posterior, failure float64
 }
 
 func compareSuspects(a, b explicitSuspect) int { return cmp.Compare(b.posterior, a.posterior) }
 
-// attackSuspects samples one window, and updates the posteriors.
-func attackSuspects(suspects []explicitSuspect, policy FirstHopPolicy, random *rand.Rand, sampleFailure func(selectionCellCount int) float64) {
+// attackSuspects chooses each suspect's selection once for observationCount observations.
+func attackSuspects(suspects []explicitSuspect, policy FirstHopPolicy, observationCount int, random *rand.Rand, sampleFailure func(selectionCellCount int) float64) {
 	slices.SortFunc(suspects, compareSuspects)
-	higherShare, hasFailed, total := 0.0, false, 0.0
+	higherShare := 0.0
 	for index := range suspects {
-		suspect, selectionCellCount := &suspects[index], policy.SelectionCellCount
-		if higherShare < policy.LeadingShare {
-			selectionCellCount = policy.LeadingCellCount
+		suspect := &suspects[index]
+		if suspect.selectionCellCount = policy.SelectionCellCount; higherShare < policy.LeadingShare {
+			suspect.selectionCellCount = policy.LeadingCellCount
 		}
-		suspect.failure, higherShare = sampleFailure(selectionCellCount), higherShare+suspect.posterior
+		higherShare += suspect.posterior
+	}
+	for range observationCount {
+		observeSuspects(suspects, random, sampleFailure)
+	}
+}
+
+// observeSuspects samples one window, and updates the posteriors.
+func observeSuspects(suspects []explicitSuspect, random *rand.Rand, sampleFailure func(selectionCellCount int) float64) {
+	hasFailed, total := false, 0.0
+	for index := range suspects {
+		suspect := &suspects[index]
+		suspect.failure = sampleFailure(suspect.selectionCellCount)
 		hasFailed = hasFailed || suspect.isSender && random.Float64() < suspect.failure
 	}
 	for index, suspect := range suspects {
@@ -111,14 +130,17 @@ func TestChannelBudgetKeepsThePromiseAtEveryPaceAndOverSmallPools(t *testing.T) 
 				design := newPromisedDesign(roster.NewDefaultParameters(peerCount), peerCount)
 				design.Network.OfflineShare, design.Network.ExcludedShare = leftOutShare, 1
 				budget, channels := design.Parameters.NewChannelBudget(peerCount, 1), NewChannelModel(design, 40_000, 1)
-				cost := budget.GetCost(1 - leftOutShare)
+				cost, refined := budget.GetCost(1-leftOutShare), NewChannelModel(design, 400_000, 2)
 				for _, attack := range channels.attacks {
 					for _, uptimeBits := range []float64{0, roster.SlowUptimeBits / 3, roster.SlowUptimeBits, 3 * roster.SlowUptimeBits} {
 						bits := cost.FirstBits + (attack.ComputeMeanAttemptCount()-1)*cost.RetryBits + uptimeBits
 						length := min(1+int((budget.Bits-roster.SlowUptimeBits-cost.FirstBits)/bits), int(budget.MaxLength))
 						onlineShare := math.Exp2(-roster.SlowUptimeBits - float64(length-1)*uptimeBits)
 						named := combineEstimates(attack.SampleNamedShare(length, onlineShare, 300, 1), channels.estimateTraces(attack, length))
-						if t.Logf("%.2f bits of uptime: %d broadcasts, %.4f", uptimeBits, length, named); named.Share-named.Margin > roster.MaxNamedShare {
+						if named.Share+named.Margin > roster.MaxNamedShare { // A larger, independent sample decides.
+							named = combineEstimates(attack.SampleNamedShare(length, onlineShare, 3000, 2), refined.estimateTraces(attack, length))
+						}
+						if t.Logf("%.2f bits of uptime: %d broadcasts, %.4f", uptimeBits, length, named); named.Share+named.Margin > roster.MaxNamedShare {
 							t.Errorf("%+v breaks the promise", attack.Policy)
 						}
 					}
