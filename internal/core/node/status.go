@@ -100,7 +100,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		"the monitor's lists of relays reach this node late, which ends anonymous channels early; if many nodes say so, the operator should replace the directory that is the monitor")
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
-	warn(node.roster.GetSingleTipLimits().HasTooFewRelays, "too_few_relays",
+	warn(node.roster.GetSingleTipLimits(0).HasTooFewRelays, "too_few_relays",
 		fmt.Sprintf("only %d of %d members relay, which is too few to hide a sender; more desks must open their port", node.roster.RelayCount(), status.MemberCount))
 	return status
 }

@@ -76,9 +76,13 @@ func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bo
 
 // getPresentCost returns the cost of a broadcast under the bitmap in use.
 func (outbox *Outbox) getPresentCost() roster.Cost {
-	// Senders ignore a list that is much longer than the limit, and chargeWindow corrects this estimate.
+	return outbox.Roster.GetChannelBudget().GetCost(1 - outbox.getAbsentShare()) // chargeWindow corrects this estimate.
+}
+
+// getAbsentShare returns the share of the relays that the bitmap in use leaves out. Senders ignore a list that is much longer than the limit.
+func (outbox *Outbox) getAbsentShare() float64 {
 	absentShare := float64(outbox.conditions.Bitmap.Absence().CountAbsent()) / float64(outbox.Roster.RelayCount())
-	return outbox.Roster.GetChannelBudget().GetCost(1 - min(absentShare, schedule.ComputeAbsenceLimit(outbox.Roster)))
+	return min(absentShare, schedule.ComputeAbsenceLimit(outbox.Roster))
 }
 
 func (outbox *Outbox) countReserved(channel Channel) int {

@@ -69,7 +69,7 @@ func (outbox *Outbox) needsMerge(due *entry) bool {
 // has the budget for. In split rounds, too, each attempt that arrives shows more of a channel's sender.
 func (outbox *Outbox) getBurstSize(due *entry) int {
 	if outbox.needsMerge(due) && !due.hasOtherEvidence() {
-		return max(min(outbox.conditions.WindowBurstSize, outbox.limits.MaxWindowCount), 1)
+		return max(min(outbox.conditions.WindowBurstSize, outbox.getLimits().MaxWindowCount), 1)
 	}
 	isSplit := outbox.meanSplitShare >= minSplitShare && due.Receipt.Sequence > 1 && due.isInAnonymousChannel()
 	if outbox.needsMerge(due) && due.isInAnonymousChannel() && !isSplit {
@@ -84,7 +84,11 @@ func (outbox *Outbox) getBurstSize(due *entry) int {
 	return outbox.conditions.BurstSize
 }
 
+// fitsOffer confines an anonymous channel to one lane. More of its releases in a round would show the desk's public tree rate.
 func (outbox *Outbox) fitsOffer(e *entry, offer relay.Offer) bool {
+	if e.isInAnonymousChannel() && offer.Lane != int(e.Receipt.Tag[0])%outbox.Roster.GetTreeRate(outbox.Self) {
+		return false
+	}
 	return !outbox.needsMerge(e) || offer.MergedReleaseAt != clock.Never
 }
 

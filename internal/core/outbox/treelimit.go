@@ -1,5 +1,7 @@
 package outbox
 
+import "treecast/internal/format/roster"
+
 // Colluders match the trees that their leaves see with the drops of their first hops. So a one-shot broadcast goes on in
 // windows once its trees have spent roster.SingleTipLimits. That is when its Record.ArrivalCount is maxUnmergedArrivalCount.
 const maxUnmergedArrivalCount = 4
@@ -9,9 +11,14 @@ func (outbox *Outbox) hasTreeLimit(e *entry) bool {
 	return outbox.isAnonymous(e) && e.isOneShot() && outbox.Roster.Parameters.MergeLayer != 0
 }
 
+// getLimits falls with the absent relays, because a corrupt monitor raises the colluders' share of the pools by leaving out honest ones.
+func (outbox *Outbox) getLimits() roster.SingleTipLimits {
+	return outbox.Roster.GetSingleTipLimits(outbox.getAbsentShare())
+}
+
 // getTreeCharge returns what a tree adds to Record.ArrivalCount if hasTreeLimit.
 func (outbox *Outbox) getTreeCharge() float64 {
-	return maxUnmergedArrivalCount / float64(outbox.limits.MaxTreeCount)
+	return maxUnmergedArrivalCount / float64(outbox.getLimits().MaxTreeCount)
 }
 
 func (outbox *Outbox) countRemainingTrees(e *entry) int {

@@ -1,9 +1,11 @@
 package outbox_test
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/rostertest"
@@ -63,6 +65,25 @@ func TestSingleTipGoesOnInWindowsAtTheTreeLimit(t *testing.T) {
 		}
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: bursts of %v; expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
+	for absentPercent, expected := range map[int][]int{10: {7, 3, -5}, 30: {6, -2, -2}, 35: {5, -1, -1}} {
+		f := newMergingFixture(t)
+		findings := availability.Findings{IssuedAt: f.getTime().Network}
+		for rank := range f.Roster.RelayCount() * absentPercent / 100 {
+			findings.Absent = append(findings.Absent, f.Roster.Relay(rank))
+		}
+		bitmap := availability.SignBitmap(f.Roster, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), findings)
+		f.submit("")
+		var actual []int
+		for range expected {
+			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: 7, WindowBurstSize: 5, Bitmap: bitmap}, 10))
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("with %d%% of the relays absent: bursts of %v; expected %v", absentPercent, actual, expected)
 		}
 	}
 }

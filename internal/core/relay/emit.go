@@ -17,6 +17,8 @@ type Offer struct {
 	// Turn numbers the trees of a member with a tree rate of 1, reserved ones included. Another member
 	// has several trees in a turn, and a message in two of them would show that its sender is such a member.
 	Turn uint64
+	// Lane is the index of this tree in its turn.
+	Lane int
 	// MergedReleaseAt is the release of a window that opens now, or clock.Never if none can.
 	MergedReleaseAt clock.Local
 }
@@ -79,7 +81,7 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 		if index%treeRate == 0 {
 			relay.turn++
 		}
-		planned, opened := relay.planTree(present, &relay.lanes[index], eligibleShare)
+		planned, opened := relay.planTree(present, &relay.lanes[index], Offer{EligibleShare: eligibleShare, Turn: relay.turn, Lane: index % treeRate})
 		cells = append(cells, relay.buildTree(present, planned)...)
 		relay.RecordTree(Tree{generation.schedule, round, planned.releaseRound, planned.content, opened})
 		relay.Counters.Increment(counter.TreeEmitted)
@@ -87,14 +89,14 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 	relay.scheduleCells(now, slot, cells)
 }
 
-// planTree returns the route to which the next tree of sequence belongs, and Tree.Opened.
-func (relay *Relay) planTree(present emission, sequence *lane, eligibleShare float64) (*route, *message.Message) {
+// planTree returns the route to which the next tree of sequence belongs, and Tree.Opened. It sets the times of offer.
+func (relay *Relay) planTree(present emission, sequence *lane, offer Offer) (*route, *message.Message) {
 	sequence.discardEnded(present)
 	cover := relay.planCover(present, sequence)
 	if reserved := findWindow(sequence.windows, present.round); reserved != nil {
 		return &reserved.route, nil
 	}
-	offer := Offer{ReleaseAt: present.getReleaseTime(present.round), EligibleShare: eligibleShare, Turn: relay.turn, MergedReleaseAt: clock.Never}
+	offer.ReleaseAt, offer.MergedReleaseAt = present.getReleaseTime(present.round), clock.Never
 	// The window is drawn for cover too, so that the work does not show a sender.
 	next := relay.drawWindow(present, sequence.windows)
 	if next != nil {

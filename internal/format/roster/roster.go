@@ -77,7 +77,7 @@ type Roster struct {
 	totalTreeRate        int
 	simulatedMemberCount int
 	isThinningSimulated  bool
-	singleTipLimits      SingleTipLimits
+	singleTipLimits      [absentShareCount]SingleTipLimits
 	channelBudget        ChannelBudget
 }
 

@@ -3,7 +3,7 @@ package roster
 import "math"
 
 // SingleTipLimits keep a single tip within MaxNamedShare for PromisedBurstCount bursts. They follow from
-// the roster alone, so no member can change them by what it drops or reports.
+// the roster and the share of absent relays, so no member can raise them by what it drops or reports.
 type SingleTipLimits struct {
 	// MaxTreeCount bounds the trees without a merge over all bursts.
 	MaxTreeCount int
@@ -48,13 +48,29 @@ func (parameters Parameters) ComputeSingleTipLimits(memberCount, relayCount int)
 	return limits
 }
 
-// deriveSingleTipLimits takes about a millisecond, so the nodes that share a Roster share the result.
+// A Roster has limits for absentShareCount shares of absent relays, from promisedAbsentShare up to a half.
+const (
+	promisedAbsentShare = 0.1
+	absentShareStep     = 0.05
+	absentShareCount    = 9
+)
+
+// deriveSingleTipLimits takes several milliseconds, so the nodes that share a Roster share the result.
 func (roster *Roster) deriveSingleTipLimits() {
-	if memberCount := roster.GetAnonymitySetSize(); roster.IsLarge() {
-		relayShare := float64(roster.RelayCount()) / float64(roster.ActiveCount())
-		roster.singleTipLimits = roster.Parameters.ComputeSingleTipLimits(memberCount, int(math.Round(relayShare*float64(memberCount))))
+	if !roster.IsLarge() {
+		return
+	}
+	memberCount, relayShare := roster.GetAnonymitySetSize(), float64(roster.RelayCount())/float64(roster.ActiveCount())
+	for index := range roster.singleTipLimits {
+		// Colluders have the same share of the pools if equivalentShare of the members relay.
+		equivalentShare := relayShare * (1 - float64(index)*absentShareStep/OnlineHonestShare)
+		roster.singleTipLimits[index] = roster.Parameters.ComputeSingleTipLimits(memberCount, int(math.Round(equivalentShare*float64(memberCount))))
 	}
 }
 
-// GetSingleTipLimits returns the zero value unless IsLarge.
-func (roster *Roster) GetSingleTipLimits() SingleTipLimits { return roster.singleTipLimits }
+// GetSingleTipLimits returns the limits while senders leave out absentShare of the relays, all of which may
+// be honest. It returns the zero value unless IsLarge.
+func (roster *Roster) GetSingleTipLimits(absentShare float64) SingleTipLimits {
+	index := int(math.Round((absentShare - promisedAbsentShare) / absentShareStep))
+	return roster.singleTipLimits[min(max(index, 0), absentShareCount-1)]
+}

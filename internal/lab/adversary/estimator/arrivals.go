@@ -143,7 +143,7 @@ func (a *analysis) computeWindowLikelihood(sightings []uint64, start uint64) flo
 // computeOverlapLikelihood is computeWindowLikelihood for bursts of several windows. Their rounds are random,
 // so it takes each round from the first release on to be equally likely.
 func (a *analysis) computeOverlapLikelihood(sightings []uint64, start uint64) float64 {
-	windowCount := a.Roster.GetSingleTipLimits().MaxWindowCount
+	windowCount := a.Roster.GetSingleTipLimits(0).MaxWindowCount
 	if a.mergeLayer == 0 || windowCount < 2 || len(sightings) == 0 || sightings[0] < start+uint64(a.Roster.Parameters.MergeWindow)-1 {
 		return 0
 	}

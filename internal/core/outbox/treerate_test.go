@@ -1,0 +1,38 @@
+package outbox_test
+
+import (
+	"testing"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
+)
+
+func TestAnonymousChannelUsesOneTreeOfATurn(t *testing.T) {
+	const treeRate = 4
+	for channel, expected := range map[string]int{"a": 1, "": treeRate} {
+		f := newFixture(t)
+		f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
+			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+			parameters.RenewableMessages, parameters.WindowSkipPercent = 0, 0
+			members[f.Self].ExtraTreeRate = treeRate - 1
+		}).Roster)
+		for range treeRate {
+			if _, err := f.Submit(f.getTime().Network, outbox.Submission{Channel: channel, Payload: make([]byte, message.MaxPayloadSize)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.store()
+		f.hasWindows = true
+		offer, attemptCount := f.buildOffer(), 0
+		for offer.Lane = range treeRate {
+			if f.TakeAttempt(offer).Message != nil {
+				attemptCount++
+			}
+		}
+		if attemptCount != expected {
+			t.Errorf("channel %q began %d attempts in one turn; expected %d", channel, attemptCount, expected)
+		}
+	}
+}
