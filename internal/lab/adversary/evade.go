@@ -164,9 +164,29 @@ type corruptDirectory struct {
 func (directory corruptDirectory) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
 	adversary := directory.adversary
 	if packet.Heartbeat != nil {
-		packet = wire.Packet{Heartbeat: &wire.Heartbeat{}}
+		packet = wire.Packet{Heartbeat: &wire.Heartbeat{Reports: directory.falsifyReports(packet.Heartbeat.Reports)}}
 	}
 	if packet.Heartbeat == nil || !adversary.isVictim(from, adversary.Settings.DirectoryVictimShare) {
 		directory.Core.HandlePacket(now, from, packet)
 	}
+}
+
+// falseLossLayer is one in which covert drops nothing, and which all cover reaches.
+const falseLossLayer = 4
+
+// falsifyReports returns no report, which leaves the hop success at 1. Under raiseBursts, it makes every relay
+// lose the probes of falseLossLayer in every other round, which lowers the hop success and singles nobody out.
+func (directory corruptDirectory) falsifyReports(reports []wire.DutyReport) (falsified []wire.DutyReport) {
+	if settings := directory.adversary.Settings; settings.Behavior != behaviorCovert || covertMethod(settings.Count)&raiseBursts == 0 {
+		return nil
+	}
+	for _, report := range reports {
+		if report.Layer == falseLossLayer && report.Round%2 == 0 {
+			report.Digests = nil
+		}
+		if report.Layer == falseLossLayer || report.Layer == falseLossLayer-1 {
+			falsified = append(falsified, report)
+		}
+	}
+	return falsified
 }

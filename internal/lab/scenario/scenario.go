@@ -171,6 +171,8 @@ type Phase struct {
 	ChannelZipf float64 `toml:"channel_zipf"`
 	IsUnlimited bool    `toml:"unlimited"`
 	IsPublic    bool    `toml:"public"`
+	// IsSingleTipSeries replaces each channel by one-shot broadcasts with a common payload size.
+	IsSingleTipSeries bool `toml:"single_tip_series"`
 	// ChannelSpacing separates a channel's submissions. With IsNextAfterAccept each
 	// also waits for the outcome of the previous one.
 	ChannelSpacing    Seconds `toml:"channel_spacing_s"`

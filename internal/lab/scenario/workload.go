@@ -19,7 +19,8 @@ type workload struct {
 	random  *rand.Rand
 	outages availability
 	// senders lists the honest peers by Zipf rank, which is the same in all phases.
-	senders []roster.Index
+	senders     []roster.Index
+	seriesCount int
 }
 
 func (plan *Plan) expandWorkload(outages availability) error {
@@ -102,6 +103,10 @@ func (load *workload) sampleSender(ranks zipf, at time.Duration) (roster.Index, 
 }
 
 func (load *workload) addChannel(phase Phase, sender roster.Index, start time.Duration, length int) {
+	if phase.IsSingleTipSeries {
+		load.addSeries(phase, sender, start, length)
+		return
+	}
 	for position := range length {
 		load.addSubmission(phase, Submission{
 			At: start + time.Duration(position)*phase.ChannelSpacing.Duration(), Sender: sender,
@@ -110,6 +115,16 @@ func (load *workload) addChannel(phase Phase, sender roster.Index, start time.Du
 		})
 	}
 	load.plan.ChannelCount++
+}
+
+// addSeries takes the sizes of phase.PayloadSize in turn, so that the series of a wide range all differ.
+func (load *workload) addSeries(phase Phase, sender roster.Index, start time.Duration, length int) {
+	size := phase.PayloadSize.Min + float64(load.seriesCount%int(phase.PayloadSize.Max-phase.PayloadSize.Min+1))
+	phase.PayloadSize = Range{Min: size, Max: size}
+	for position := range length {
+		load.addSubmission(phase, Submission{At: start + time.Duration(position)*phase.ChannelSpacing.Duration(), Sender: sender, Channel: None})
+	}
+	load.seriesCount++
 }
 
 func (load *workload) addSubmission(phase Phase, submission Submission) {

@@ -75,6 +75,8 @@ var definitions = []definition{
 	{name: "mixed_retries", evidence: []evidenceKind{evidenceMixedRetries, evidenceAllAttempts, evidenceUptime}},
 	{name: "mark_ends", evidence: append([]evidenceKind{evidenceMarkEnds}, countingEvidence...)},
 	{name: "arrival_pattern", evidence: []evidenceKind{evidenceArrivalPattern, evidenceAllAttempts, evidenceCoverEnds}},
+	{name: "linked_tips", evidence: []evidenceKind{evidenceLinkedTips}},
+	{name: "tree_rate", evidence: append([]evidenceKind{evidenceTreeRate}, countingEvidence...)},
 }
 
 // Result holds one estimator's guesses.
@@ -116,6 +118,8 @@ type analysis struct {
 	downtime
 	silenceModel
 	busiestScores scores
+	// seriesScores holds the scores of each series of several single tips, under the digest of each tip.
+	seriesScores map[observation.Digest]scores
 	// delayedRounds is indexed by the round of the release.
 	delayedRounds map[uint64]*delayedRound
 }
@@ -144,6 +148,7 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 	a.traceDelayedCopies(broadcasts)
 	a.fitSilenceModel(broadcasts)
 	a.busiestScores = a.scoreBusiest(broadcasts)
+	a.seriesScores = a.scoreSeries(broadcasts)
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {

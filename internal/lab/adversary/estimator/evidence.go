@@ -63,6 +63,8 @@ const (
 	evidenceMixedRetries
 	evidenceMarkEnds
 	evidenceArrivalPattern
+	evidenceLinkedTips
+	evidenceTreeRate
 	evidenceKindCount
 )
 
@@ -98,6 +100,8 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceMixedRetries:    (*analysis).addMixedRetries,
 	evidenceMarkEnds:        (*analysis).addMarkEnds,
 	evidenceArrivalPattern:  (*analysis).addArrivalPattern,
+	evidenceLinkedTips:      (*analysis).addLinkedTips,
+	evidenceTreeRate:        (*analysis).addTreeRate,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

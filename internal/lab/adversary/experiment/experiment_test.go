@@ -71,6 +71,8 @@ func TestPositiveControls(t *testing.T) {
 		{"stopping-desks", "silent_end", "root_copies"},
 		{"stopped-acceptance", "mark_ends", "root_copies"},
 		{"long-bursts", "arrival_pattern", "mixed_retries"},
+		{"parallel-trees", "tree_rate", "root_copies"},
+		{"linked-tips", "linked_tips", "arrival_pattern"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()

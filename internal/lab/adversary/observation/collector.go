@@ -88,14 +88,16 @@ func (collector *Collector) addMessage(body *message.Message, memberCount int) *
 	}
 	seen.ID, seen.Tag, seen.Sequence = body.ID().String(), body.Tag().String(), body.Sequence()
 	seen.setSignedHour(body.Hour())
-	seen.IsRenewed = body.Form() == message.FormRenewed
+	seen.IsRenewed, seen.PayloadSize = body.Form() == message.FormRenewed, len(body.Payload())
 	return collector.storeMessage(seen, memberCount)
 }
 
 // storeMessage returns the stored message, which differs from seen if another colluder was first.
 func (collector *Collector) storeMessage(seen *Message, memberCount int) *Message {
 	if collector.isStreaming {
-		seen.unwritten = &messageUpdate{Digest: seen.Digest, ID: seen.ID, Tag: seen.Tag, Sequence: seen.Sequence, Hour: seen.SignedHour, IsRenewed: seen.IsRenewed}
+		seen.unwritten = &messageUpdate{
+			Digest: seen.Digest, ID: seen.ID, Tag: seen.Tag, Sequence: seen.Sequence, PayloadSize: seen.PayloadSize, Hour: seen.SignedHour, IsRenewed: seen.IsRenewed,
+		}
 	} else {
 		seen.AnnouncedMs, seen.Requesters = make([]uint32, memberCount), NewPeerSet(memberCount)
 	}

@@ -104,10 +104,11 @@ type Hop struct {
 // Message is what colluders saw of one message.
 type Message struct {
 	// ID and Tag are in hexadecimal.
-	ID       string `json:"id"`
-	Digest   Digest `json:"digest,string"`
-	Tag      string `json:"tag"`
-	Sequence uint32 `json:"sequence"`
+	ID          string `json:"id"`
+	Digest      Digest `json:"digest,string"`
+	Tag         string `json:"tag"`
+	Sequence    uint32 `json:"sequence"`
+	PayloadSize int    `json:"payload_size"`
 	// SignedHour can be an hour ahead of the announcements. Hour is the hour before it in
 	// that case and until the log is built, and otherwise the same.
 	SignedHour message.Hour `json:"signed_hour"`

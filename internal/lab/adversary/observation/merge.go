@@ -121,7 +121,7 @@ func (collector *Collector) mergeMessage(update messageUpdate) error {
 		return fmt.Errorf("message %d lacks its ID or a time, or has a peer that the roster does not have", update.Digest)
 	}
 	if seen == nil {
-		seen = &Message{ID: update.ID, Digest: update.Digest, Tag: update.Tag, Sequence: update.Sequence, IsRenewed: update.IsRenewed}
+		seen = &Message{ID: update.ID, Digest: update.Digest, Tag: update.Tag, Sequence: update.Sequence, PayloadSize: update.PayloadSize, IsRenewed: update.IsRenewed}
 		seen.setSignedHour(update.Hour)
 		seen = collector.storeMessage(seen, collector.memberCount)
 	}

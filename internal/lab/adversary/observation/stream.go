@@ -47,11 +47,12 @@ type roundUpdate struct {
 
 type messageUpdate struct {
 	Digest Digest
-	// ID, Tag, Sequence, Hour and IsRenewed are in a message's first update only.
-	ID, Tag   string
-	Sequence  uint32
-	Hour      message.Hour
-	IsRenewed bool
+	// ID, Tag, Sequence, Hour, PayloadSize and IsRenewed are in a message's first update only.
+	ID, Tag     string
+	Sequence    uint32
+	Hour        message.Hour
+	PayloadSize int
+	IsRenewed   bool
 	// AnnouncedMs is parallel to Announcers.
 	Announcers, AnnouncedMs, Requesters []uint32
 }
