@@ -19,7 +19,7 @@ const (
 
 // arrivalModel is what addArrivalPattern needs of the whole log.
 type arrivalModel struct {
-	burstSize int
+	burstSizes []int
 	// rootDropShare of the root copies are dropped by first hops. Each other one reaches a
 	// colluding leaf with sightingShare, and any leaf with releaseShare.
 	rootDropShare, sightingShare, releaseShare float64
@@ -78,31 +78,55 @@ func (a *analysis) fitArrivalModel(broadcasts []broadcast) {
 	a.sightingShare = min((1-math.Pow(1-a.measureSightingRate(broadcasts), 1/copyCount))/(1-a.rootDropShare), maxCopySurvival)
 	honestLeavesShare := math.Pow(1-a.estimatePoolShare(), float64(a.getCopyWidth(a.fanout.LayerCount())))
 	a.releaseShare = min(a.sightingShare/(1-honestLeavesShare), maxCopySurvival)
-	bestScore := math.Inf(-1)
-	for burstSize := 1; burstSize <= int(a.Roster.Parameters.MaxBurstSize); burstSize++ {
-		score := 0.0
-		for index := range min(len(broadcasts), maxFittedAttemptCount) {
-			if _, likelihood := a.listPatterns(&broadcasts[index], burstSize); likelihood > 0 {
-				score += math.Log(likelihood)
-			}
-		}
-		if score > bestScore {
-			a.burstSize, bestScore = burstSize, score
+	a.burstSizes = a.fitBurstSizes(broadcasts)
+}
+
+// listBurstSizes returns the trees of each burst of a single tip. treeLimit shortens the last one.
+func listBurstSizes(burstSize, treeLimit int) (sizes []int) {
+	for treeCount := min(maxPatternBurstCount*burstSize, treeLimit); treeCount > 0; treeCount -= burstSize {
+		sizes = append(sizes, min(burstSize, treeCount))
+	}
+	return sizes
+}
+
+// fitBurstSizes returns the likeliest sizes of a tip's bursts. The tree limit depends on bitmaps, which the log lacks.
+func (a *analysis) fitBurstSizes(broadcasts []broadcast) []int {
+	treeLimits, best, bestScore := []int{math.MaxInt}, []int{1}, math.Inf(-1)
+	if a.Roster.IsLarge() && a.mergeLayer != 0 {
+		for absentPercent := 0; absentPercent <= 50; absentPercent += 5 {
+			treeLimits = append(treeLimits, a.Roster.GetSingleTipLimits(float64(absentPercent)/100).MaxTreeCount)
 		}
 	}
+	for _, treeLimit := range slices.Compact(treeLimits) {
+		for burstSize := 1; burstSize <= min(int(a.Roster.Parameters.MaxBurstSize), treeLimit); burstSize++ {
+			sizes, score := listBurstSizes(burstSize, treeLimit), 0.0
+			for index := range min(len(broadcasts), maxFittedAttemptCount) {
+				if _, likelihood := a.listPatterns(&broadcasts[index], sizes); likelihood > 0 {
+					score += math.Log(likelihood)
+				}
+			}
+			if score > bestScore {
+				best, bestScore = sizes, score
+			}
+		}
+	}
+	return best
 }
 
 // listPatterns returns the patterns whose first burst has the first sighting of sent, and the sum of their likelihoods.
-func (a *analysis) listPatterns(sent *broadcast, burstSize int) (patterns []burstPattern, likelihoodSum float64) {
+func (a *analysis) listPatterns(sent *broadcast, burstSizes []int) (patterns []burstPattern, likelihoodSum float64) {
 	if sent.isMerged || len(sent.rounds) == 0 {
 		return nil, 0
 	}
 	first, last := sent.rounds[0], sent.rounds[len(sent.rounds)-1]
-	period := uint64(burstSize-1+a.countRetryRounds(first)) - (first - a.getWindowStart(first))
-	for offset := range uint64(burstSize) {
+	pauseRoundCount := uint64(a.countRetryRounds(first)-1) - (first - a.getWindowStart(first))
+	for offset := range uint64(burstSizes[0]) {
 		pattern, start := burstPattern{likelihood: 1}, first-offset
-		for burstCount := 0; start <= last && burstCount < maxPatternBurstCount; burstCount++ {
-			end := start + uint64(burstSize)
+		for _, size := range burstSizes {
+			if start > last {
+				break
+			}
+			end := start + uint64(size)
 			for round := start; round < end; round++ {
 				tree := expectedTree{round, slices.Contains(sent.rounds, round), a.sightingShare}
 				if round <= sent.announcedRound && sent.announcedRound < end {
@@ -111,7 +135,7 @@ func (a *analysis) listPatterns(sent *broadcast, burstSize int) (patterns []burs
 				pattern.trees = append(pattern.trees, tree)
 				pattern.likelihood *= tree.computeLikelihood(a.fanout[0], 1-a.rootDropShare)
 			}
-			start += period
+			start = end + pauseRoundCount
 			laterIndex, _ := slices.BinarySearch(sent.rounds, end)
 			later := sent.rounds[laterIndex:]
 			likelihood := pattern.likelihood * max(a.computeWindowLikelihood(later, start), a.computeOverlapLikelihood(later, start))
@@ -153,7 +177,7 @@ func (a *analysis) computeOverlapLikelihood(sightings []uint64, start uint64) fl
 
 // addArrivalPattern favors the peers whose trees were dropped in just those rounds of a burst that had no sighting.
 func (a *analysis) addArrivalPattern(total scores, sent *broadcast) {
-	patterns, likelihoodSum := a.listPatterns(sent, a.burstSize)
+	patterns, likelihoodSum := a.listPatterns(sent, a.burstSizes)
 	if likelihoodSum == 0 {
 		return
 	}
