@@ -42,6 +42,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After 32,768 channel gaps, a desk stopped delivering](channel-gap-limit-blocks-node.md)
 - [The list of channels showed changes that a failed write could undo](channel-list-shows-unstored-changes.md)
 - [Colluders named 9% of default channels](channel-senders-named.md)
+- [A channel's queued tips showed their desk's tree rate](channel-shows-tree-rate.md)
 - [`check` measured anonymity from a part of the colluders](check-accepts-partial-records.md)
 - [`check` and `plan` ignored the first signal](check-ignores-interrupt.md)
 - [`check` ignored a host's records after a missing file](check-ignores-missing-start.md)
@@ -124,6 +125,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Failed reads raised no `log_unreadable`](failed-read-raises-no-warning.md)
 - [A renewed tip that failed blocked its channel for a day](failed-renewal-loses-successor.md)
 - [The Go client classified a delivered tip as not sent](failed-tip-reported-as-not-sent.md)
+- [A fake load lets a series of single tips name its desk](fake-load-links-single-tips.md)
 - [Two liars in a large outage gave running relays false gaps](false-claims-cause-time-gap.md)
 - [One start with a fast clock blocked all revocations for hours](fast-clock-blocks-revocations.md)
 - [A desk's fast clock dated its log in the future](fast-clock-dates-log-in-future.md)
@@ -401,6 +403,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A new network was ready 2 s later than before](short-warm-up-control-is-busy.md)
 - [A returning host undid the revocation in its standby's shorter roster](shorter-roster-goes-unnoticed.md)
 - [A network that shrank below 1,000 members kept charging channels](shrunk-network-keeps-large-rules.md)
+- [A monitor that left out honest relays named retried single tips](shrunken-pools-name-retried-tips.md)
 - [A tip that waited through an outage named its sender by its hour](signed-hour-names-sender.md)
 - [The simulator said "kept" while senders forgot their tips](sim-ends-before-sender-restart.md)
 - [When two desks caught up together, the inbox buried the newest tip](site-outage-buries-newest-tip.md)

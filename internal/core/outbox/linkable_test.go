@@ -1,12 +1,14 @@
 package outbox_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/knownbug"
 )
 
 func (f *fixture) offerWindow() relay.Content {
@@ -80,6 +82,23 @@ func TestUnmergedBroadcastsStayWithinAShareOfTheNetworksTips(t *testing.T) {
 			t.Errorf("with %d other tips after each, %d of %d had no window; expected %d", otherCount, unmergedCount, submissionCount, expected)
 		}
 	}
+}
+
+// Colluders know their own tips, so those hide none of the desk's.
+func TestSeriesOfTipsKeepsTheTreeLimitUnderAFakeLoad(t *testing.T) {
+	const submissionCount, fakeTipCount = 5, 20
+	f, treeCount := newMergingFixture(t), 0
+	for range submissionCount {
+		sent := f.submit("")
+		treeCount += max(f.takeBurst(outbox.Conditions{BurstSize: 7}, 10), 0)
+		f.receive(sent)
+		f.receiveForeignTips(fakeTipCount)
+	}
+	var violation error
+	if limit := f.Roster.GetSingleTipLimits(0).MaxTreeCount; treeCount > limit {
+		violation = fmt.Errorf("%d tips had %d trees without a merge; expected at most %d", submissionCount, treeCount, limit)
+	}
+	knownbug.ExpectFailure(t, "fake-load-links-single-tips", violation)
 }
 
 func TestNewBurstTakesTurnsWithoutProlongingAnother(t *testing.T) {
