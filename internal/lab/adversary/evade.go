@@ -164,20 +164,27 @@ type corruptDirectory struct {
 func (directory corruptDirectory) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
 	adversary := directory.adversary
 	if packet.Heartbeat != nil {
-		packet = wire.Packet{Heartbeat: &wire.Heartbeat{Reports: directory.falsifyReports(packet.Heartbeat.Reports)}}
+		packet = wire.Packet{Heartbeat: &wire.Heartbeat{Reports: directory.falsifyReports(now, packet.Heartbeat.Reports)}}
 	}
 	if packet.Heartbeat == nil || !adversary.isVictim(from, adversary.Settings.DirectoryVictimShare) {
 		directory.Core.HandlePacket(now, from, packet)
 	}
 }
 
-// falseLossLayer is one in which covert drops nothing, and which all cover reaches.
-const falseLossLayer = 4
+const (
+	// falseLossLayer is one in which covert drops nothing, and which all cover reaches.
+	falseLossLayer = 4
+	// Below maxFalseHopSuccess, further losses would only exclude relays, which lowers the tree limit.
+	maxFalseHopSuccess = 0.88
+)
 
-// falsifyReports returns no report, which leaves the hop success at 1. Under raiseBursts, it makes every relay
+// falsifyReports returns no report, which leaves the hop success unchanged. Under raiseBursts, it makes every relay
 // lose the probes of falseLossLayer in every other round, which lowers the hop success and singles nobody out.
-func (directory corruptDirectory) falsifyReports(reports []wire.DutyReport) (falsified []wire.DutyReport) {
+func (directory corruptDirectory) falsifyReports(now clock.Local, reports []wire.DutyReport) (falsified []wire.DutyReport) {
 	if settings := directory.adversary.Settings; settings.Behavior != behaviorCovert || covertMethod(settings.Count)&raiseBursts == 0 {
+		return nil
+	}
+	if directory.GetStatus(now).HopSuccess < maxFalseHopSuccess {
 		return nil
 	}
 	for _, report := range reports {
