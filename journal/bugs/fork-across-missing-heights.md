@@ -14,7 +14,10 @@ Meanwhile it neither accepts nor confirms those positions, and delivers a succes
 | Recompute `IndexHash` | It restarts with a rebuilt index, and does not say which checkpoint differs |
 | Stop until the next epoch, as for adjacent heights | The operator does not see one desk's conflict, and that epoch's base would lie after the fork |
 
-The check ends at the floor. A node that lacks those checkpoints has a gap there. A head that is higher than the node's but has fewer positions is still a conflict, which stops that node's acceptance until the next epoch.
+The check ends at the floor. A node that lacks those checkpoints has a gap there. That gap began at the end of the node's own branch, so it could be empty while the node lacked 326 tips.
+It now has no start if the node has abandoned positions, or if its branch outlasted the floor's time.
+
+**Open.** If the floor has passed the whole branch, nothing shows the fork, and the gap starts too late (`TestGapAfterAnAbandonedBranchCoversTheFork`). A head that is higher than the node's but has fewer positions is still a conflict, which stops that node's acceptance until the next epoch.
 
 Tests: `TestPositionsOfAnAbandonedBranchAreUndone`, `TestSuccessorAwaitsAPredecessorWhosePositionAnotherBranchHasTaken` and `TestListingOfAnAbandonedBranchIsNotAccepted`.
 

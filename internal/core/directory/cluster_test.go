@@ -292,7 +292,7 @@ func (c *cluster) answerProbe(h *host, relay roster.Index, nonce uint64) {
 		return
 	}
 	delay := getDelay(h.self, relay)
-	reply := &wire.ProbeReply{Nonce: nonce, Epoch: c.epoch.Number(), SyncedHeight: c.getGossipedHeight(c.now.Add(delay))}
+	reply := &wire.ProbeReply{Nonce: nonce, Epoch: c.epoch.Digest(), SyncedHeight: c.getGossipedHeight(c.now.Add(delay))}
 	if float64(relay) < c.saturatedShare*float64(c.Roster.RelayCount()) {
 		reply.Flood = wire.ReportSaturated
 	}

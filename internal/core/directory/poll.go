@@ -91,7 +91,7 @@ func (g *group) sendProbes(size int) {
 		if peer, nonce := p.members.Relay(p.nextRank), batch.firstNonce+uint64(index); peer != g.Inbox.Self {
 			g.Output.SendPacket(peer, wire.Packet{Probe: &wire.Probe{Nonce: nonce}})
 		} else {
-			g.HandleProbeReply(peer, &wire.ProbeReply{Nonce: nonce, Epoch: g.epoch.Number(), SyncedHeight: g.Inbox.GetSyncedHeight(), Flood: g.GetFloodReport()})
+			g.HandleProbeReply(peer, &wire.ProbeReply{Nonce: nonce, Epoch: g.epoch.Digest(), SyncedHeight: g.Inbox.GetSyncedHeight(), Flood: g.GetFloodReport()})
 		}
 	}
 }
@@ -104,7 +104,7 @@ func (directory *Directory) HandleProbeReply(from roster.Index, reply *wire.Prob
 	p := &directory.group.poll
 	for _, batch := range slices.Backward(p.batches) {
 		if index := reply.Nonce - batch.firstNonce; index < uint64(len(batch.answers)) && p.members.Relay(batch.answers[index].rank) == from {
-			if answer := &batch.answers[index]; reply.Epoch == directory.epoch.Number() {
+			if answer := &batch.answers[index]; reply.Epoch == directory.epoch.Digest() {
 				// A claim on later heights would outlast the start of a partition.
 				answer.syncedHeight = min(reply.SyncedHeight, directory.Inbox.Chain.Head().Height)
 				answer.isSaturated, p.hasNewAnswers = reply.Flood&wire.ReportSaturated != 0, true

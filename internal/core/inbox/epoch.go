@@ -62,7 +62,7 @@ func (inbox *Inbox) undoAbandoned(abandoned chain.Range) bool {
 		}
 		inbox.done.Remove(chain.Range{First: position, End: position + 1})
 	}
-	inbox.completeUntil = min(inbox.completeUntil, inbox.Chain.Head().FloorTime)
+	inbox.completeUntil = 0 // The fork may lie below the floor, where its time is unknown.
 	inbox.reopenPositions(abandoned)
 	return true
 }

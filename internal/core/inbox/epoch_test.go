@@ -1,6 +1,7 @@
 package inbox_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/testutil/chaintest"
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestVoidGapDoesNotCoverTheMessageThatTakesItsPosition(t *testing.T) {
@@ -133,6 +135,37 @@ func TestPositionsOfAnAbandonedBranchAreUndone(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkGapAfterBranch lets the floor pass the fork and the majority's first floorCount checkpoints, of which the later ones follow the desk's branch.
+func checkGapAfterBranch(t *testing.T, floorCount int) error {
+	network := newTestNetwork(t)
+	d, majority := newDeskOf(t, network), chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+	forkTime := d.now.Network
+	d.listBranch(majority, []int{3})
+	d.run(time.Minute)
+	d.listBranch(d.signer, []int{1})
+	d.receive(d.signer.Checkpoints...)
+	d.add(d.signer.Listed...)
+	d.run(time.Minute)
+	d.signer = majority
+	d.listBranch(majority, []int{1, 0, 0})
+	majority.RaiseFloor(floorCount)
+	d.list()
+	d.fetchBranch(majority)
+	for position := range d.log.End() {
+		if gap, _ := d.log.ReadGap(position); gap.From < forkTime && gap.Until >= forkTime {
+			return nil
+		}
+	}
+	return errors.New("no gap covers the time of the fork")
+}
+
+func TestGapAfterAnAbandonedBranchCoversTheFork(t *testing.T) {
+	if err := checkGapAfterBranch(t, 1); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "fork-across-missing-heights", checkGapAfterBranch(t, 2))
 }
 
 // listBranch signs one checkpoint for each element of counts, with that many messages of one channel.

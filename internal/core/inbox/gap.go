@@ -37,6 +37,9 @@ func (inbox *Inbox) recordGap() {
 		inbox.gaps.Add(chain.Range{First: inbox.gaps[0].First, End: inbox.gaps[excessCount].End})
 	}
 	inbox.barHour, inbox.nextGapAt = max(inbox.barHour, head.BarHour), inbox.now.Local.Add(gapInterval)
+	if inbox.completeUntil > head.FloorTime {
+		inbox.completeUntil = 0 // It is that of an abandoned branch.
+	}
 	if !inbox.wasCompleteAt(head.FloorTime) {
 		inbox.appendGap(Gap{From: min(max(inbox.completeUntil, inbox.migrated.CompleteUntil), head.FloorTime), Until: head.FloorTime})
 	}

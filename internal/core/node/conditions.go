@@ -39,7 +39,7 @@ func (node *Node) createSender(config Config, duties *schedule.Schedule, newGene
 func (node *Node) answerProbe(from roster.Index, probe *wire.Probe) {
 	node.output.SendPacket(from, wire.Packet{ProbeReply: &wire.ProbeReply{
 		Nonce: probe.Nonce, Time: node.clock.GetReportedInstant(node.now.Local),
-		Epoch: node.inbox.Chain.Epoch().Number(), SyncedHeight: node.inbox.GetSyncedHeight(), Flood: node.getFloodReport(),
+		Epoch: node.inbox.Chain.Epoch().Digest(), SyncedHeight: node.inbox.GetSyncedHeight(), Flood: node.getFloodReport(),
 	}})
 }
 

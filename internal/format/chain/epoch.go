@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -163,6 +164,17 @@ func (epoch *Epoch) Number() EpochNumber {
 		return 0
 	}
 	return EpochNumber(len(epoch.Terms))
+}
+
+// EpochDigest tells apart the epochs that an operator has signed under one number.
+type EpochDigest uint32
+
+// Digest returns 0 for a nil epoch.
+func (epoch *Epoch) Digest() EpochDigest {
+	if epoch == nil {
+		return 0
+	}
+	return EpochDigest(binary.BigEndian.Uint32(epoch.hash[:]))
 }
 
 // GetTerm returns the epoch's own term.

@@ -47,7 +47,7 @@ type ProbeReply struct {
 	Nonce uint64
 	Time  clock.Instant
 	// The relay has synced every message of Epoch up to SyncedHeight that was not replicated already.
-	Epoch        chain.EpochNumber
+	Epoch        chain.EpochDigest
 	SyncedHeight chain.Height
 	Flood        FloodReport
 }
@@ -132,7 +132,7 @@ func ParsePacket(encoded []byte) (Packet, error) {
 			Local:   clock.Local(binary.BigEndian.Uint64(encoded[9:])),
 			Network: clock.Network(binary.BigEndian.Uint64(encoded[17:])),
 		}, Flood: FloodReport(encoded[37])}
-		fields.Epoch, fields.SyncedHeight = chain.EpochNumber(binary.BigEndian.Uint32(encoded[25:])), chain.Height(binary.BigEndian.Uint64(encoded[29:]))
+		fields.Epoch, fields.SyncedHeight = chain.EpochDigest(binary.BigEndian.Uint32(encoded[25:])), chain.Height(binary.BigEndian.Uint64(encoded[29:]))
 		if encoded[0] == kindProbeReply {
 			return Packet{ProbeReply: &fields}, nil
 		}

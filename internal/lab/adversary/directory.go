@@ -90,6 +90,8 @@ func (behavior censor) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wire.
 // pollForger answers the directory's probes in the relays' names, so it reports every height as
 // replicated, wherever it is. Its network time is clockError ahead.
 type pollForger struct {
+	// epoch is that of the node's own latest reply.
+	epoch chain.EpochDigest
 	Honest
 	directory  *Colluder
 	clockError time.Duration
@@ -113,9 +115,12 @@ func (behavior *pollForger) RewriteActions(now clock.Local, actions *node.Action
 	reported := now.Add(behavior.clockOffset + behavior.clockError)
 	actions.Packets = slices.Clone(actions.Packets) // The core reuses the slice.
 	for _, outgoing := range actions.Packets {
+		if reply := outgoing.Packet.ProbeReply; reply != nil {
+			behavior.epoch = reply.Epoch
+		}
 		if probe := outgoing.Packet.Probe; probe != nil {
 			behavior.directory.Core.HandlePacket(now, outgoing.To, wire.Packet{ProbeReply: &wire.ProbeReply{
-				Nonce: probe.Nonce, Time: clock.Instant{Local: reported, Network: clock.Network(reported)}, Epoch: 1, SyncedHeight: chain.MaxPosition,
+				Nonce: probe.Nonce, Time: clock.Instant{Local: reported, Network: clock.Network(reported)}, Epoch: behavior.epoch, SyncedHeight: chain.MaxPosition,
 			}})
 		}
 	}
