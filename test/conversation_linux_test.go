@@ -263,12 +263,12 @@ func TestQueuedTipsAreCancelledOnlyByTheirToken(t *testing.T) {
 
 func checkServiceCertifiesNames(t *testing.T) {
 	network := startManagedNetwork(t)
-	sender, editor := network.admitDesk("South"), network.admitDesk("São Paulo Post")
-	network.waitUntilReady(5, sender, editor, network.admitDesk("East"), network.admitDesk("West"))
-	tipID := strings.Fields(sender.run("send", "--secret-file", "secret", conversationTip))[1]
-	editor.waitForOutput("[accepts replies to "+tipID+"]  "+conversationTip, "tail")
-	editor.run("reply", "--signed", tipID, conversationQuestion)
-	sender.waitForOutput(`question from "São Paulo Post":  `+conversationQuestion, "replies", "--secret-file", "secret")
-	network.operator.run("operator", "revoke", "São Paulo Post")
-	sender.waitForOutput("unsigned question:  "+conversationQuestion, "replies", "--secret-file", "secret")
+	sender, editor := network.AdmitDesk("South"), network.AdmitDesk("São Paulo Post")
+	network.WaitForMembers(5, sender, editor, network.AdmitDesk("East"), network.AdmitDesk("West"))
+	tipID := strings.Fields(sender.Run("send", "--secret-file", "secret", conversationTip))[1]
+	editor.WaitForOutput("[accepts replies to "+tipID+"]  "+conversationTip, "tail")
+	editor.Run("reply", "--signed", tipID, conversationQuestion)
+	sender.WaitForOutput(`question from "São Paulo Post":  `+conversationQuestion, "replies", "--secret-file", "secret")
+	network.Operator.Run("operator", "revoke", "São Paulo Post")
+	sender.WaitForOutput("unsigned question:  "+conversationQuestion, "replies", "--secret-file", "secret")
 }

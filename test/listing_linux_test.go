@@ -31,114 +31,109 @@ func TestChainOrdersTheOperator(t *testing.T) {
 	subtests.Wait()
 }
 
-func (network *managedNetwork) getStateDirectory() string {
-	return filepath.Join(network.operator.home, ".treecast-operator")
-}
-
 // appointDirectories appoints the operator's node and relays.
-func (network *managedNetwork) appointDirectories(relays ...*user) {
-	network.t.Helper()
-	_ = os.Rename(filepath.Join(network.getStateDirectory(), "operator.key"), filepath.Join(network.operator.home, "offline.key")) // An earlier call may have moved it.
-	network.operator.run(listChangeArguments(append([]string{"appoint", "directory"}, listUserNames(relays)...)...)...)
+func appointDirectories(network *managedNetwork, relays ...*user) {
+	network.T.Helper()
+	_ = os.Rename(filepath.Join(network.GetStateDirectory(), "operator.key"), filepath.Join(network.Operator.Home, "offline.key")) // An earlier call may have moved it.
+	network.Operator.Run(listChangeArguments(append([]string{"appoint", "directory"}, listUserNames(relays)...)...)...)
 }
 
 func listUserNames(users []*user) (names []string) {
 	for _, user := range users {
-		names = append(names, user.name)
+		names = append(names, user.Name)
 	}
 	return names
 }
 
 func checkImageRevivesNoInvitation(t *testing.T, hasFourDirectories, isServiceRunning bool) {
 	network, relays := startNetworkOfRelays(t, 3)
-	admin, stateDirectory := network.operator, network.getStateDirectory()
+	admin, stateDirectory := network.Operator, network.GetStateDirectory()
 	if hasFourDirectories {
-		network.appointDirectories(relays...)
-		network.waitForTokenGrants(3)
+		appointDirectories(network, relays...)
+		waitForTokenGrants(network, 3)
 	}
 	// A roster stays pending, so none follows the cancellation.
-	admin.stop()
-	admin.service = []string{"operator", "serve", "--activation-delay", "1h", "--canary-interval", "0"}
-	admin.start()
-	serial := network.waitForHealth("the service is ready", func(health operator.Health) bool { return health.IsReady }).PublishedSerial
-	admin.run("operator", "set", "max_broadcast_rate=400")
-	network.waitForHealth("a roster is pending", func(health operator.Health) bool { return health.PublishedSerial > serial && health.HasSpread })
-	invitation, image := admin.run("operator", "invite", "Leaked"), filepath.Join(admin.home, "image")
-	admin.stop()
+	admin.Stop()
+	admin.Service = []string{"operator", "serve", "--activation-delay", "1h", "--canary-interval", "0"}
+	admin.Launch()
+	serial := network.WaitForHealth("the service is ready", func(health operator.Health) bool { return health.IsReady }).PublishedSerial
+	admin.Run("operator", "set", "max_broadcast_rate=400")
+	network.WaitForHealth("a roster is pending", func(health operator.Health) bool { return health.PublishedSerial > serial && health.HasSpread })
+	invitation, image := admin.Run("operator", "invite", "Leaked"), filepath.Join(admin.Home, "image")
+	admin.Stop()
 	checkNoError(t, exec.Command("cp", "-a", stateDirectory, image).Run())
 	if isServiceRunning {
-		admin.start()
-		admin.run("operator", "status", "--wait", "2m")
-		admin.run("operator", "revoke", "Leaked")
-		checkNoError(t, admin.process.Process.Kill())
-		_ = admin.process.Wait()
+		admin.Launch()
+		admin.Run("operator", "status", "--wait", "2m")
+		admin.Run("operator", "revoke", "Leaked")
+		admin.Kill()
 	} else {
-		admin.checkRefusal("is not running", "operator", "revoke", "Leaked")
+		admin.CheckRefusal("is not running", "operator", "revoke", "Leaked")
 	}
 
 	// A disk image keeps the birth time of the stamp.
 	checkNoError(t, errors.Join(os.Rename(filepath.Join(stateDirectory, "registry.stamp"), filepath.Join(image, "registry.stamp")),
 		os.RemoveAll(stateDirectory), os.Rename(image, stateDirectory)))
-	admin.start()
-	network.waitUntilReady(4, admin)
-	stranger := network.newUser("stranger")
-	stranger.checkRefusal("503", "join", invitation, "--relay", "no")
-	network.waitForWarning("roster_unknown", true)
-	admin.run("operator", "recover")
-	network.waitForWarning("roster_unknown", false)
-	stranger.checkRefusal("cancelled or replaced", "join", invitation, "--relay", "no")
-	stranger.run("join", admin.run("operator", "invite", "Later"), "--relay", "no")
+	admin.Launch()
+	network.WaitForMembers(4, admin)
+	stranger := network.NewUser("stranger")
+	stranger.CheckRefusal("503", "join", invitation, "--relay", "no")
+	waitForOperatorWarning(network, "roster_unknown", true)
+	admin.Run("operator", "recover")
+	waitForOperatorWarning(network, "roster_unknown", false)
+	stranger.CheckRefusal("cancelled or replaced", "join", invitation, "--relay", "no")
+	stranger.Run("join", admin.Run("operator", "invite", "Later"), "--relay", "no")
 }
 
 func checkPartitionedHostUndoesNoRevocation(t *testing.T, hasFourDirectories bool) {
 	network, relays := startNetworkOfRelays(t, 5)
-	admin, revoked, siteRelay, others := network.operator, network.admitDesk("North", "--relay", "no"), relays[4], relays[:4]
+	admin, revoked, siteRelay, others := network.Operator, network.AdmitDesk("North", "--relay", "no"), relays[4], relays[:4]
 	if hasFourDirectories {
-		network.appointDirectories(others[:3]...)
-		network.waitForTokenGrants(3)
+		appointDirectories(network, others[:3]...)
+		waitForTokenGrants(network, 3)
 	} else {
-		checkNoError(t, os.Rename(filepath.Join(network.getStateDirectory(), "operator.key"), filepath.Join(admin.home, "offline.key")))
+		checkNoError(t, os.Rename(filepath.Join(network.GetStateDirectory(), "operator.key"), filepath.Join(admin.Home, "offline.key")))
 	}
-	network.waitUntilReady(7, append(relays, revoked)...)
-	serial := network.waitForHealth("no roster is pending", func(health operator.Health) bool {
+	network.WaitForMembers(7, append(relays, revoked)...)
+	serial := network.WaitForHealth("no roster is pending", func(health operator.Health) bool {
 		return health.SerialInForce == health.PublishedSerial && health.HasSpread
 	}).PublishedSerial
-	admin.run("operator", "backup", "backup")
+	admin.Run("operator", "backup", "backup")
 
 	// The two sides of the partition run one after the other.
 	for _, relay := range others {
-		relay.stop()
+		relay.Stop()
 	}
-	network.waitForHealth("the service is cut off", func(health operator.Health) bool { return health.IsCutOff })
-	admin.run("operator", "recover", "--no-network")
-	admin.run("operator", "rotate-signing-key", "--operator-key", "offline.key")
-	siteSerial := network.waitForHealth("the service has tried to publish", func(health operator.Health) bool {
-		return health.PublishedSerial > serial || strings.Contains(admin.run("operator", "status", "--json"), "no quorum of the directories")
+	network.WaitForHealth("the service is cut off", func(health operator.Health) bool { return health.IsCutOff })
+	admin.Run("operator", "recover", "--no-network")
+	admin.Run("operator", "rotate-signing-key", "--operator-key", "offline.key")
+	siteSerial := network.WaitForHealth("the service has tried to publish", func(health operator.Health) bool {
+		return health.PublishedSerial > serial || strings.Contains(admin.Run("operator", "status", "--json"), "no quorum of the directories")
 	}).PublishedSerial
-	siteRelay.waitForStatus("it has the site's roster", func(status client.Status) bool { return status.RosterSerial == siteSerial })
-	admin.stop()
-	siteRelay.stop()
-	revoked.stop()
+	siteRelay.WaitForStatus("it has the site's roster", func(status client.Status) bool { return status.RosterSerial == siteSerial })
+	admin.Stop()
+	siteRelay.Stop()
+	revoked.Stop()
 
-	checkNoError(t, errors.Join(os.RemoveAll(network.getStateDirectory()), os.Rename(filepath.Join(admin.home, "backup"), network.getStateDirectory())))
+	checkNoError(t, errors.Join(os.RemoveAll(network.GetStateDirectory()), os.Rename(filepath.Join(admin.Home, "backup"), network.GetStateDirectory())))
 	for _, member := range append([]*user{admin}, others...) {
-		member.start()
+		member.Launch()
 	}
-	admin.run("operator", "recover")
-	admin.run("operator", "revoke", revoked.name)
-	network.waitUntilReady(6, others...)
-	siteRelay.start()
+	admin.Run("operator", "recover")
+	admin.Run("operator", "revoke", revoked.Name)
+	network.WaitForMembers(6, others...)
+	siteRelay.Launch()
 	if siteSerial > serial {
-		network.waitForWarning("roster_unknown", true)
+		waitForOperatorWarning(network, "roster_unknown", true)
 		time.Sleep(2 * time.Second) // A roster would spread meanwhile.
-		if status := getStatus(network.ctx, t, others[0].Node); status.MemberCount != 6 {
+		if status := getStatus(network.Context(), t, others[0].Node); status.MemberCount != 6 {
 			t.Fatalf("roster %d has undone the revocation", status.RosterSerial)
 		}
-		admin.run("operator", "recover", "--roster", filepath.Join(siteRelay.Config.DataDir, "rosters"))
-		admin.run("operator", "rotate-signing-key", "--operator-key", "offline.key")
+		admin.Run("operator", "recover", "--roster", filepath.Join(siteRelay.Config.DataDir, "rosters"))
+		admin.Run("operator", "rotate-signing-key", "--operator-key", "offline.key")
 	}
-	siteRelay.waitForStatus("it has the others' roster", func(status client.Status) bool {
-		other, err := others[0].Client.GetStatus(network.ctx)
+	siteRelay.WaitForStatus("it has the others' roster", func(status client.Status) bool {
+		other, err := others[0].Client.GetStatus(network.Context())
 		hasSameRoster := err == nil && other.RosterSerial == status.RosterSerial
 		if hasSameRoster && other.MemberCount != 6 {
 			t.Errorf("roster %d has %d members; expected 6", other.RosterSerial, other.MemberCount)
@@ -149,22 +144,22 @@ func checkPartitionedHostUndoesNoRevocation(t *testing.T, hasFourDirectories boo
 
 func checkRosterRepairsTheLossOfRelaysAndDirectories(t *testing.T) {
 	network, relays := startNetworkOfRelays(t, 7)
-	admin, lost, survivors := network.operator, relays[:4], relays[4:]
-	network.appointDirectories(lost[:3]...)
+	admin, lost, survivors := network.Operator, relays[:4], relays[4:]
+	appointDirectories(network, lost[:3]...)
 	expected := payloadSet{}
-	expected.broadcastTips(network.ctx, t, survivors[0].Node, newTip("", "before the loss"))
+	expected.broadcastTips(network.Context(), t, survivors[0].Node, newTip("", "before the loss"))
 	// After a restart without a majority, no node can prove its time.
 	for _, member := range append([]*user{admin}, relays...) {
-		member.stop()
+		member.Stop()
 	}
 	for _, member := range append([]*user{admin}, survivors...) {
-		member.start()
+		member.Launch()
 	}
-	network.waitForHealth("the service answers", func(operator.Health) bool { return true })
-	admin.run("operator", "recover", "--no-network")
-	checkNoError(t, operator.New(network.getStateDirectory()).Revoke(listUserNames(lost)))
-	network.appointDirectories(survivors...)
-	network.waitUntilReady(4, survivors...)
-	expected.broadcastTips(network.ctx, t, survivors[0].Node, newTip("", "after the loss"))
-	expected.checkDeliveries(network.ctx, t, listNodes(survivors))
+	network.WaitForHealth("the service answers", func(operator.Health) bool { return true })
+	admin.Run("operator", "recover", "--no-network")
+	checkNoError(t, operator.New(network.GetStateDirectory()).Revoke(listUserNames(lost)))
+	appointDirectories(network, survivors...)
+	network.WaitForMembers(4, survivors...)
+	expected.broadcastTips(network.Context(), t, survivors[0].Node, newTip("", "after the loss"))
+	expected.checkDeliveries(network.Context(), t, listNodes(survivors))
 }

@@ -210,18 +210,17 @@ func TestStatusNamesTheCause(t *testing.T) {
 func TestJoinSaysThatItPublishesTheAddressAndCanBeWithdrawn(t *testing.T) {
 	t.Parallel()
 	network := startManagedNetwork(t, "--canary-interval", "0")
-	desk, invitation := network.newUser("desk", "node"), network.operator.run("operator", "invite", "North")
-	output := desk.run("join", invitation, "--port", fmt.Sprint(network.nextPort))
+	desk, invitation := network.NewUser("desk", "node"), network.Operator.Run("operator", "invite", "North")
+	output := desk.Run("join", invitation, "--port", fmt.Sprint(network.TakePort()))
 	if !strings.Contains(output, "address is published") || !strings.Contains(output, "treecast join --relay no") {
 		t.Errorf("join printed %q; expected that the address is published, and how to prevent it", output)
 	}
-	if output := desk.run("join", invitation, "--relay", "no"); !strings.Contains(output, "does not relay") {
+	if output := desk.Run("join", invitation, "--relay", "no"); !strings.Contains(output, "does not relay") {
 		t.Errorf("the repeated join printed %q; expected a desk that does not relay", output)
 	}
-	network.nextPort += 2
-	desk.start()
+	desk.Launch()
 	for _, name := range []string{"A", "B", "C"} {
-		network.admitDesk(name, "--relay", "yes")
+		network.AdmitDesk(name, "--relay", "yes")
 	}
-	desk.waitForOutput("a member that does not relay", "status")
+	desk.WaitForOutput("a member that does not relay", "status")
 }

@@ -154,10 +154,16 @@ func (node *Node) Terminate(signal syscall.Signal) int {
 	if signal == syscall.SIGKILL {
 		node.StopInjection() // A traced process exits only when its tracer lets it.
 	}
+	return node.WaitForExit()
+}
+
+// WaitForExit returns the exit code.
+func (node *Node) WaitForExit() int {
+	node.Network.Helper()
 	select {
 	case <-node.exited:
 	case <-time.After(SetupTimeout):
-		node.Network.Fatalf("%s still runs %v after %v", node.Name, SetupTimeout, signal)
+		node.Network.Fatalf("%s still runs after %v", node.Name, SetupTimeout)
 	}
 	node.StopInjection()
 	node.setFault(faultPaused, false)
