@@ -106,3 +106,4 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Review of the tests that the new trees changed](review-of-the-trees-tests.md)
 - [The simulator's engine](simulator-engine.md)
 - [A checker that says what it has not shown](stricter-checker.md)
+- [One harness for real processes](one-test-harness.md)

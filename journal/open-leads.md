@@ -1,6 +1,6 @@
 # Open leads
 
-Independent tests left these suspicions. Most come from reading alone. Their confirmed finds have a `bug-NAME.md` here, and most have a script in `test/repro`.
+Independent tests left these suspicions. Most come from reading alone. Their confirmed finds have a `bug-NAME.md` here.
 
 ## Gossip
 

@@ -16,7 +16,7 @@ import (
 
 // waitForDirectories waits until the set has the expected names and states, as in "A live, B erased".
 func waitForDirectories(network *managedNetwork, expected string) (set operator.DirectorySet) {
-	network.T.Helper()
+	network.Helper()
 	waitUntil(network.Context(), network.T, "the directories are "+expected, func() bool {
 		set = operator.DirectorySet{}
 		checkNoError(network.T, json.Unmarshal([]byte(network.Operator.Run("operator", "directories", "--json")), &set))
@@ -30,14 +30,14 @@ func waitForDirectories(network *managedNetwork, expected string) (set operator.
 }
 
 func waitForOperatorWarning(network *managedNetwork, code string, isExpected bool) {
-	network.T.Helper()
+	network.Helper()
 	network.WaitForHealth(fmt.Sprintf("the presence of %s is %t", code, isExpected), func(health operator.Health) bool {
 		return health.Directories.IsKnown && hasWarning(health.Warnings, code) == isExpected
 	})
 }
 
 func waitForTokenGrants(network *managedNetwork, expectedCount int) (key roster.TokenKey) {
-	network.T.Helper()
+	network.Helper()
 	waitUntil(network.Context(), network.T, fmt.Sprintf("the token key has %d grants", expectedCount), func() bool {
 		encoded, err := os.ReadFile(network.Operator.Config.RosterFile)
 		checkNoError(network.T, err)

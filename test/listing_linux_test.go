@@ -33,7 +33,7 @@ func TestChainOrdersTheOperator(t *testing.T) {
 
 // appointDirectories appoints the operator's node and relays.
 func appointDirectories(network *managedNetwork, relays ...*user) {
-	network.T.Helper()
+	network.Helper()
 	_ = os.Rename(filepath.Join(network.GetStateDirectory(), "operator.key"), filepath.Join(network.Operator.Home, "offline.key")) // An earlier call may have moved it.
 	network.Operator.Run(listChangeArguments(append([]string{"appoint", "directory"}, listUserNames(relays)...)...)...)
 }

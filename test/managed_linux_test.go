@@ -58,13 +58,13 @@ func startLoad(network *managedNetwork, interval time.Duration, senders ...*user
 						receipt, _ = sender.Client.Submit(network.Context(), submission, time.Minute)
 					}
 					if receipt.State != client.StateAccepted {
-						network.T.Errorf("%s is %q; expected accepted", text, receipt.State)
+						network.Errorf("%s is %q; expected accepted", text, receipt.State)
 					}
 				})
 			}
 		})
 	}
-	network.T.Cleanup(workers.Wait)
+	network.Cleanup(workers.Wait)
 	return func() payloadSet {
 		stop()
 		workers.Wait()

@@ -65,13 +65,14 @@ func TestAcceptedTipReachesEveryDesk(t *testing.T) {
 			nodes[:9].RestartAt(offset + 26*hour)
 			reader.Start()
 		}},
-		{Name: "TipsExpireDuringTheCatchUp", Spec: Spec{Relays: 8, Desks: 1, History: 48 * hour}, IsLong: true, Run: func(_ *Network, nodes Group) {
+		{Name: "TipsExpireDuringTheCatchUp", Spec: Spec{Relays: 8, Desks: 1}, IsLong: true, Run: func(_ *Network, nodes Group) {
 			nodes.RestartAt(networktest.GetNextHourOffset())
 			nodes[8].Stop()
 			broadcastInChannels(nodes[1:8], 300, 120, largeFeed)
 			beforeExpiry := time.After(35 * second)
 			nodes[:8].RestartAt(time.Until(nodes[0].GetStatus().NetworkTime.Truncate(hour).Add(25*hour - 40*second)))
 			nodes[8].LimitBandwidth(10_000, 1_000_000, 450_000)
+			nodes[8:].AllowGaps()
 			<-beforeExpiry
 			nodes[8].Start()
 		}},

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -165,6 +166,17 @@ func TestTipsOutlastTheLossOfTheQuorum(t *testing.T) {
 				time.Sleep(12 * second)
 			}
 		}},
+		{
+			Name: "ReplacementOfASetThatOnlyTheOperatorReaches", Spec: Spec{Relays: 12},
+			KnownBug: "new-directories-wait-for-a-cut-off-set", KnownFailure: "have signed no checkpoint yet",
+			Run: func(network *Network, nodes Group) {
+				nodes[8].Broadcast(feed)
+				network.CutOff(nodes[:4]...)
+				time.Sleep(5 * second)
+				network.AppointDirectories(nodes[4:8])
+				network.Heal()
+			},
+		},
 		{Name: "ReplacementAfterEachFaultOfAll", Spec: Spec{Relays: 14}, IsLong: true, Run: replaceAfterEachFault},
 		{Name: "SoleDirectoryKilledRolledBackAndErased", Spec: Spec{Relays: 8, Directories: 1}, IsLong: true, Run: func(network *Network, nodes Group) {
 			startMixedLoad(nodes, 1)
@@ -208,6 +220,9 @@ func replaceAfterEachFault(network *Network, nodes Group) {
 	}
 	cutOff := func(group Group) {
 		network.CutOff(group...)
+		for _, node := range group {
+			network.AddRules(fmt.Sprintf("ct mark 0 tcp dport %d drop", node.Port)) // the operator's connections
+		}
 		time.Sleep(5 * second)
 	}
 	for _, fault := range []struct{ apply, undo func(Group) }{
