@@ -9,6 +9,6 @@ that the thief had admitted.
 
 **Fix.** The registry lists the keys that it has held since. Clearing the serial at a restoration would not cover a snapshot.
 
-**Test.** `TestCopyFromDuringARecoveryUndoesTheRostersOfItsOwnKey`, and `test/repro/commands/backup_keeps_skipped_serial.py`.
+**Test.** `TestCopyFromDuringARecoveryUndoesTheRostersOfItsOwnKey`.
 
 **Cost.** None.

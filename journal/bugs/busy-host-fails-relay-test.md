@@ -10,7 +10,7 @@ of `TestOrdinaryNetworks`, two runs needed 12 repeats.
 **Fix.** The service measures a slow upload again every 2 s for a minute, and the tests repeat nothing. The first attempt stopped once two
 rates agreed within 5%, but under that load the rates were as steady as those of a slow link.
 
-**Test.** `TestSlowUploadIsMeasuredAgain`, and `test/repro/commands/busy_host_fails_relay_test.py`.
+**Test.** `TestSlowUploadIsMeasuredAgain`.
 
 **Cost.** A desk whose link is too slow learns that after a minute instead of 5 s, and uploads up to about 100 MiB. A host that is too busy
 for the whole minute is still refused.

@@ -20,6 +20,6 @@ bury a tip any deeper. A channel's successor of a live tip is not marked. The lo
 [Two desks that return together](site-outage-buries-newest-tip.md) can still show the bug.
 
 **Test.** `TestInboxListsTheNewestTipFirstAfterACatchUp`, `TestCatchUpMarksItsHistoryAndNoRecentMessage`,
-`TestReorderedSearchVisitsEachEntryOnceAndHistoryLast`, and `test/repro/clients/catch_up_buries_newest_tip.py`.
+`TestReorderedSearchVisitsEachEntryOnceAndHistoryLast`.
 
 **Cost.** A file of at most 1.5 MiB, a parameter of the search and a field of the status.

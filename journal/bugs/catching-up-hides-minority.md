@@ -9,6 +9,6 @@ a ready node gives that warning.
 
 **Fix.** The core's status states the proof itself, and the service uses that.
 
-**Test.** `TestCatchingUpWithoutAProofIsNoEvidence`, and `test/repro/commands/catching_up_hides_minority.py`.
+**Test.** `TestCatchingUpWithoutAProofIsNoEvidence`, and `TestServiceInAMinorityChangesNothing/RevocationWith4Of10RelaysEarly`.
 
 **Cost.** None.

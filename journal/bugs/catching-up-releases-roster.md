@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Test.** `TestCatchingUpWithoutAProofIsNoEvidence`, and `test/repro/commands/catching_up_releases_roster.py`.
+**Test.** `TestCatchingUpWithoutAProofIsNoEvidence`, and `TestServiceInAMinorityChangesNothing/NewRelaysWith4Of10RelaysEarly`.
 
 **Cost.** None.

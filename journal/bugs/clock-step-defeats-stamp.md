@@ -10,6 +10,6 @@ guarded against that.
 network time shows how long the previous run lasted, so the node answers 503 until it has that. A step of all clocks together with a restart
 was [another bug](step-with-restart-defeats-stamp.md).
 
-**Test.** `TestBackwardStepOfTheWallClockMakesNoStampYounger`, and `test/repro/history/clock_step_defeats_stamp.py`.
+**Test.** `TestBackwardStepOfTheWallClockMakesNoStampYounger`.
 
 **Cost.** At a node that restarts and stays cut off, an unanswered submission ends as unknown instead of as not sent.

@@ -6,4 +6,4 @@
 
 **Fix.** Both now say that the key can stay while a tip is pending.
 
-**Test.** `TestClosureWithPendingTipsClaimsNoErasedKey`, and `test/repro/core/closure_keeps_renewal_key.py`.
+**Test.** `TestClosureWithPendingTipsClaimsNoErasedKey`.

@@ -11,7 +11,7 @@ the last 2 minutes.
 **Rejected.** A second sample of 5 that is drawn anew each time, which would let the warning flicker.
 
 **Tests.** `TestColludersThatFillTheFirstSampleNameNoCause`, `TestCopiesOfOneMemoryDetectEachOther`. In
-`test/repro/core/colluders_choose_diagnosis.py`, 8 of 24 real desks named the wrong cause before the fix, and none after it. The
+`TestFaultIsNotMisattributed/DesksReachAFifthOfTheRelaysByTCP`, 8 of 24 real desks named the wrong cause before the fix, and none after it. The
 clones were not run as real processes, because that takes virtual machines.
 
 **Cost.** A cause appears 3 s later, plus the timeout of a dial if relays are silent. A node that has one runs five times as

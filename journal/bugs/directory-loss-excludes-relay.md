@@ -8,4 +8,4 @@
 In eight runs of 300 s it was excluded in one, for 121 s, and no other relay ever was.
 The monitor's test fixture agreed: with 45% of the reports lost, and 20% to 90% of the directory's cells, 40,000 simulated seconds left no other relay out.
 
-**Test.** `test/repro/commands/directory_loss_excludes_relay.py`.
+**Test.** `TestFaultIsNotMisattributed/MonitorLoses45PercentOfItsDatagrams`.

@@ -8,6 +8,6 @@
 
 **Fix.** Any content but the file's birth time is a sign.
 
-**Test.** `TestOverwrittenStampSuspendsInvitations`, and `test/repro/commands/documented_stamp_reset_is_ignored.py`.
+**Test.** `TestOverwrittenStampSuspendsInvitations`.
 
 **Cost.** None.

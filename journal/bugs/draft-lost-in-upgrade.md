@@ -9,6 +9,6 @@
 **Fix.** After that refusal alone, `join` tries the earlier draft. A used invitation accepts only the key that used it, so a stolen draft
 cannot become a new key.
 
-**Test.** `TestDraftOfTheSecondReleaseOnlyCompletesItsOwnJoin`, and `test/repro/commands/draft_lost_in_upgrade.py`.
+**Test.** `TestDraftOfTheSecondReleaseOnlyCompletesItsOwnJoin`.
 
 **Cost.** None.

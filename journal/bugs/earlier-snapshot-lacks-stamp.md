@@ -9,4 +9,4 @@
 -a` and `tar`. A copy that drops modification times looks like an upgrade in place, and belongs to [the open
 bug](snapshot-without-evidence.md). Suspending invitations at every missing stamp would do so at every upgrade.
 
-**Test.** `TestArchivedSnapshotOfAnEarlierReleaseSuspendsInvitations`, and `test/repro/commands/earlier_snapshot_lacks_stamp.py`.
+**Test.** `TestArchivedSnapshotOfAnEarlierReleaseSuspendsInvitations`.

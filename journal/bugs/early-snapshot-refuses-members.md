@@ -9,6 +9,6 @@
 **Fix.** If [the host shows a snapshot](snapshot-without-evidence.md), such a registry counts as restored, and answers no desk until
 `recover`. That entry lists the snapshots that it cannot show.
 
-**Test.** `TestSnapshotFromBeforeTheFirstRosterNeitherAdmitsNorRefuses`, and `test/repro/commands/early_snapshot_refuses_members.py`.
+**Test.** `TestSnapshotFromBeforeTheFirstRosterNeitherAdmitsNorRefuses`.
 
 **Cost.** A state directory that is copied before the network starts needs `recover --no-network`.

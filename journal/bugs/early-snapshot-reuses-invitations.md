@@ -8,6 +8,6 @@
 
 **Fix.** It compares the invitation's revision with that of the restoration.
 
-**Test.** `TestRecoveryCancelsConfirmedInvitationsOfAnEarlySnapshot`, and `test/repro/commands/early_snapshot_reuses_invitations.py`.
+**Test.** `TestRecoveryCancelsConfirmedInvitationsOfAnEarlySnapshot`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ its submission, `send` exited with 75 instead of 0.
 **Fix.** The node gives that answer only if its own uptime shows the age, and writes the outbox, which holds the uptime, first. No clock step then makes the stamp younger.
 If only the other clocks show the age, the answer is 410, which promises nothing. Storing each refused key would have needed a new file version and a bounded table.
 
-**Test.** `TestExpiredStampStaysExpiredAfterACrashAndAClockStep`, `TestExpiryOfAStampIsStoredBeforeItIsReported` and `test/repro/core/expired_stamp_is_stored_after_step.py`.
+**Test.** `TestExpiredStampStaysExpiredAfterACrashAndAClockStep`, `TestExpiryOfAStampIsStoredBeforeItIsReported`.
 
 **Cost.** One write per such refusal. A node that cannot write its outbox answers 503 instead.

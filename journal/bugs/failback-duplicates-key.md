@@ -8,6 +8,6 @@
 
 **Fix.** A desk moves to the index at which the roster has its key. A revoked entry fills an index beyond the roster.
 
-**Test.** `TestFailbackMovesADeskToTheIndexOfItsKey`, and `test/repro/commands/failback_duplicates_key.py`.
+**Test.** `TestFailbackMovesADeskToTheIndexOfItsKey`.
 
 **Cost.** That entry stays in `list`.

@@ -10,7 +10,7 @@ North.
 **Fix.** The registry records from which index on its members are not known to have spread. If the adopted roster has another key there, and
 its serial may follow a [gap](equal-serial-undoes-revocation.md), the index gets a placeholder.
 
-**Test.** `TestFailbackGivesNoNameToAnotherDesksKey`, and `test/repro/commands/failback_misnames_member.py`.
+**Test.** `TestFailbackGivesNoNameToAnotherDesksKey`.
 
 **Cost.** A desk whose roster had not spread at the backup, and that has replaced its key since, needs `identify` if the serial has risen by
 over 100.

@@ -9,7 +9,6 @@
 **Fix.** `set` refuses more than 0.4, and a stored override is capped at that. The format's range is unchanged, so stored rosters
 still open.
 
-**Test.** `TestSetChecksTheLoadOfASmallNetworkAndTheFaultBound` and `TestStoredOverridesBlockNoRevocationAndBreakNoPromise`,
-and `test/repro/commands/fault_bound_above_acceptance_limit.py`.
+**Test.** `TestSetChecksTheLoadOfASmallNetworkAndTheFaultBound` and `TestStoredOverridesBlockNoRevocationAndBreakNoPromise`.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ and `inbox` exited with 1.
 
 **Fix.** The files change in order in the background. A login or a revocation waits up to 20 s for that, without a mutex.
 
-**Test.** `TestHangingDiskBlocksNoPageAndNoLogin`, and `test/repro/clients/hanging_login_blocks_inbox.py`.
+**Test.** `TestHangingDiskBlocksNoPageAndNoLogin`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** It keeps that record and gives it the name. The invitation that it cancels under that name now causes a roster, like any other
 cancellation.
 
-**Test.** `TestIdentifyKeepsARotationUnlessTheNameIsRevoked`, and `test/repro/commands/identify_cancels_rotation.py`.
+**Test.** `TestIdentifyKeepsARotationUnlessTheNameIsRevoked`.
 
 **Cost.** None.

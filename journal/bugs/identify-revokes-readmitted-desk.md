@@ -8,6 +8,6 @@
 
 **Fix.** It applies only one that was stored after the restoration, or that no roster had followed.
 
-**Test.** `TestIdentifyAppliesNoRevocationFromBeforeTheMembership`, and `test/repro/commands/identify_revokes_readmitted_desk.py`.
+**Test.** `TestIdentifyAppliesNoRevocationFromBeforeTheMembership`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Any filled `domain` cell does.
 
-**Test.** `TestImportReplacesAnAdoptedFailureDomain`, and `test/repro/commands/import_keeps_adopted_domain.py`.
+**Test.** `TestImportReplacesAnAdoptedFailureDomain`.
 
 **Cost.** None.

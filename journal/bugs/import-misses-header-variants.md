@@ -7,4 +7,4 @@ after row 50 became the desk "name".
 
 **Fix.** That header may have a question mark, colon or parenthesis, and repeats are compared in normalized form.
 
-**Test.** `TestVariantsOfTheHeaderAreRecognized`, and `test/repro/commands/import_misses_header_variants.py`.
+**Test.** `TestVariantsOfTheHeaderAreRecognized`.

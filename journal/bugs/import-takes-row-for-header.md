@@ -9,6 +9,6 @@ headers always counted as data.
 **Fix.** All three are refused as ambiguous: a row that fits below the supposed title with a name in its column, a lone `desk` below a
 row with as many cells, and a later row of only known headers.
 
-**Test.** `TestDataRowIsNotTakenForTheHeader`, and `test/repro/commands/import_takes_row_for_header.py`.
+**Test.** `TestDataRowIsNotTakenForTheHeader`.
 
 **Cost.** A few valid files are refused, such as `Desk,Phone` below the title `Members, 2027`. The error says what to change.

@@ -7,4 +7,4 @@
 
 **Fix.** It refuses an existing key, unless `init.pending` has that key's digest. That file exists only until the registry does.
 
-**Test.** `TestCreateReplacesOnlyTheKeyOfAnInterruptedCall`, and `test/repro/commands/init_overwrites_operator_key.py`.
+**Test.** `TestCreateReplacesOnlyTheKeyOfAnInterruptedCall`.

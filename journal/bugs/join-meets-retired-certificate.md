@@ -8,6 +8,6 @@
 
 **Fix.** Each handshake compares the revision file with the revision that the service has read.
 
-**Test.** `TestCertificateFollowsANewSigningKeyAtOnce`, and `test/repro/commands/join_meets_retired_certificate.py`.
+**Test.** `TestCertificateFollowsANewSigningKeyAtOnce`.
 
 **Cost.** One small file is read per handshake.

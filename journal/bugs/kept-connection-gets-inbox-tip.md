@@ -21,7 +21,7 @@ counts as "Not sent". Encryption was first rejected because a forged page defeat
 **Limit.** The listener can still delay requests, and a tip adds some to the page's regular ones.
 
 **Tests.** `TestInboxRevealsNothingToAListenerThatForwardsItsRequests`, `TestInboxBelievesNoRefusalThatIsNotEncrypted`,
-`TestChangeIsAdmittedOnce`, and `test/repro/clients/kept_connection_gets_inbox_tip.py`.
+`TestChangeIsAdmittedOnce`.
 
 **Cost.** A request has 5 KiB and a response at least 2 KiB. At an idle page's five requests a second, that is about 35 KiB/s
 through a tunnel. Each request takes one round trip instead of two.

@@ -7,7 +7,7 @@ deleted the text, and the node then confirmed the tip. Ctrl+Z restored it, which
 
 **Fix.** Every confirmation replaces the field, and keeps its other text, selection and scroll position.
 
-**Test.** `TestInboxDropsTheUndoHistoryAtALateConfirmation` and `test/repro/run commands/late_confirmation_keeps_undo_history`.
+**Test.** `TestInboxDropsTheUndoHistoryAtALateConfirmation`.
 `TestInboxKeepsTheCaretAtALateConfirmation` checks that the user can go on typing.
 
 **Cost.** A late confirmation also drops the undo history of the next draft, and can end an input method's composition.

@@ -9,6 +9,6 @@
 **Fix.** A name that matches no stored key is looked up by Unicode case folding. The keys are unchanged, so no migration is needed, and
 desks that were stored apart stay apart.
 
-**Test.** `TestNameInCapitalsIsTheSameDesk`, and `test/repro/commands/letter_case_reinvites_revoked_desk.py`.
+**Test.** `TestNameInCapitalsIsTheSameDesk`.
 
 **Cost.** Such a lookup reads all names once per command. One list cannot have both "Maße" and "Masse".

@@ -10,6 +10,6 @@ a revoked desk.
 **Fix.** Only the serial 0 means that. Otherwise the service publishes nothing and names `recover --roster`, which now also succeeds with a
 roster of its own.
 
-**Test.** `TestRegistryThatHasLostItsRosterPublishesNothingAlone`, and `test/repro/commands/lost_roster_confirms_snapshot.py`.
+**Test.** `TestRegistryThatHasLostItsRosterPublishesNothingAlone`.
 
 **Cost.** A current registry that has lost both copies needs a member's roster too.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a proof whose probes are later than the confirmation ends it.
 
-**Test.** `TestOnlyALaterProofEndsTheConfirmationThatTheNetworkIsGone`, and `test/repro/commands/no_network_confirmation_discarded.py`.
+**Test.** `TestOnlyALaterProofEndsTheConfirmationThatTheNetworkIsGone`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ that reached nobody then marked the revocation as published, so that it applied 
 
 **Fix.** Only a service that has reached the network marks it.
 
-**Test.** `TestRosterWithoutTheNetworkDropsNoRevocation`, and `test/repro/commands/no_network_drops_revocation.py`.
+**Test.** `TestRosterWithoutTheNetworkDropsNoRevocation`.
 
 **Cost.** None.

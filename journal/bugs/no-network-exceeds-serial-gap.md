@@ -8,6 +8,6 @@
 
 **Fix.** It restarts that count once. With the 100 before it, the host stays within the gap.
 
-**Test.** `TestEachNoNetworkConfirmationPermitsABoundedRosterCount`, and `test/repro/commands/no_network_exceeds_serial_gap.py`.
+**Test.** `TestEachNoNetworkConfirmationPermitsABoundedRosterCount`.
 
 **Cost.** A network that has no majority after 100 rosters needs the command again. [Repeats can exceed the gap](no-network-fork-undoes-revocation.md).

@@ -13,4 +13,4 @@ which the proof covers. The node gives no proof for a previous address.
 
 **Fix.** The first fix missed an address that the node had left before it recorded any. [Pinned TLS](../client-channel.md), without a fallback for proxies, replaced it.
 
-**Test.** `TestForwardingListenerReadsNeitherTokenNorTip` and `test/repro/clients/outdated_url_reveals_token.py`.
+**Test.** `TestForwardingListenerReadsNeitherTokenNorTip`.

@@ -8,7 +8,7 @@
 
 **Fix.** The first roster of a new key needs a present majority. The exceptions for a directory node that members refuse still apply.
 
-**Test.** `TestNewSigningKeyWaitsForAMajority`, and `test/repro/commands/partitioned_rotation_undoes_revocation.py`.
+**Test.** `TestNewSigningKeyWaitsForAMajority`.
 
 **Cost.** Without a majority, the rotation and all later changes wait, and the status warns `publication_blocked`.
 [Two cases remain](no-network-fork-undoes-revocation.md).

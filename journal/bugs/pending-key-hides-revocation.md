@@ -8,6 +8,6 @@
 
 **Fix.** Only an answer or another pending key changes that flag.
 
-**Test.** `TestRefusalOfThePendingKeyOutlastsAnOutageOfTheService`, and `test/repro/commands/pending_key_hides_revocation.py`.
+**Test.** `TestRefusalOfThePendingKeyOutlastsAnOutageOfTheService`.
 
 **Cost.** The flag is in memory, so [after a restart](restart-forgets-refused-pending-key.md) the desk answers 429 until the service has refused the pending key again.

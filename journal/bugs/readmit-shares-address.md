@@ -7,6 +7,6 @@ unconfirmed one, and the roster then had both.
 
 **Fix.** `readmit` checks too, and lists the desk as a non-relay otherwise. A refusal would have let one desk block `readmit --all`.
 
-**Test.** `TestReadmitGivesNoAddressToTwoRelays`, and `test/repro/commands/readmit_shares_address.py`.
+**Test.** `TestReadmitGivesNoAddressToTwoRelays`.
 
 **Cost.** That desk needs `rotate` to relay again.

@@ -9,6 +9,6 @@
 **Fix.** The registry keeps its address for the same key. Otherwise the role is unknown, and a relay's plain `join` fails, keeps the
 invitation and names `--relay yes`.
 
-**Test.** `TestRecoveryKeepsTheRoleOfARevokedRelay`, and `test/repro/commands/recover_drops_revoked_relays_role.py`.
+**Test.** `TestRecoveryKeepsTheRoleOfARevokedRelay`.
 
 **Cost.** None.

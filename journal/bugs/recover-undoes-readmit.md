@@ -8,6 +8,6 @@
 
 **Fix.** An unconfirmed desk follows the adopted roster. `recover` names every active member whose revocation it keeps.
 
-**Test.** `TestRecoveryKeepsADeskThatWasReadmittedSinceTheBackup`, and `test/repro/commands/recover_undoes_readmit.py`.
+**Test.** `TestRecoveryKeepsADeskThatWasReadmittedSinceTheBackup`.
 
 **Cost.** None.

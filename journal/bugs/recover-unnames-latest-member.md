@@ -9,7 +9,6 @@
 **Fix.** It advances as soon as the roster has spread. A placeholder inherits an unpublished revocation, and `recover` prints the names that
 lose their index.
 
-**Test.** `TestFailbackGivesNoNameToAnotherDesksKey`, `TestUnpublishedRevocationAppliesToAContestedIndex`, and
-`test/repro/commands/recover_unnames_latest_member.py`.
+**Test.** `TestFailbackGivesNoNameToAnotherDesksKey`, `TestUnpublishedRevocationAppliesToAContestedIndex`.
 
 **Cost.** If the placeholder is another desk, that revocation shuts it out until `rotate`. `recover` names it.

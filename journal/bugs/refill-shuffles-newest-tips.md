@@ -14,6 +14,6 @@ order. Tips that are sent around a catch-up are [another bug](catch-up-buries-ne
 **Regression.** The rewrite on checkpoints dropped that rule, and 5 of 8 refills on a busy machine buried the newest tip. The inbox now holds the bodies of the history's last 64 positions
 until the earlier ones are done, for at most 2 s. Predecessors of new tips and positions that are not replicated do not wait.
 
-**Test.** `TestCatchUpEndsInTheOrderOfTheChain`, `TestMissingHistoryDelaysItsEndOnlyBriefly`, and `test/repro/clients/refill_shuffles_newest_tips.py`.
+**Test.** `TestCatchUpEndsInTheOrderOfTheChain`, `TestMissingHistoryDelaysItsEndOnlyBriefly`.
 
 **Cost.** A catch-up can end up to about 2 s later.

@@ -9,6 +9,6 @@
 **Fix.** The test binds `listen_address`, and a refusal names that setting. `join` does not rewrite it, because a router may map the new
 port to it.
 
-**Test.** `TestRelayTestUsesTheListenAddress`, and `test/repro/commands/rejoin_ignores_listen_address.py`.
+**Test.** `TestRelayTestUsesTheListenAddress`.
 
 **Cost.** Such a relay has to stop its node to change its port.

@@ -9,6 +9,6 @@ had caused cleared it.
 
 **Fix.** Any such flag causes a roster, which clears it, once the registry is known to be current.
 
-**Test.** `TestRepeatedRevocationDoesNotOutliveTheDesksReturn`, and `test/repro/commands/repeated_revoke_outlives_return.py`.
+**Test.** `TestRepeatedRevocationDoesNotOutliveTheDesksReturn`.
 
 **Cost.** A repeated `revoke` causes a roster, and so can the first start after the upgrade.

@@ -6,6 +6,6 @@
 
 **Fix.** The list of uptimes always has 32 elements.
 
-**Test.** `TestRestartsAddNoRunsToTheOutbox`, and `test/repro/clients/restart_exceeds_erasure_reserve.py`.
+**Test.** `TestRestartsAddNoRunsToTheOutbox`, and `TestFullDiskKeepsNoTraceOfASender/ClosureAfterRestarts`.
 
 **Cost.** 512 bytes per write.

@@ -8,7 +8,7 @@
 
 **Fix.** From its 10th sample to its 60th, it is the plain mean.
 
-**Test.** `TestFaultShareIsCompleteSoonAfterAStart`, and `test/repro/commands/restart_resets_fault_ratio.py`.
+**Test.** `TestFaultShareIsCompleteSoonAfterAStart`.
 
 **Cost.** The share is still too low for the first 25 s, and then noisier. In four starts with all of 6 relays running it reached at most
 1.2%, and in two with one down, 18.5%.

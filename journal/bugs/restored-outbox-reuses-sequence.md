@@ -10,7 +10,7 @@ networks found three more ways, and a random fault schedule the last one. Reader
 | A broadcast is released after the search, or only the lost log had it | | `TestRestoredSnapshotEndsItsChannelsAndSendsItsPendingBroadcasts` |
 | The network has just grown to 1,000 members | The process starts from the previous roster, and took its wait from that one, which has no windows | `TestSearchWaitsForTheAttemptsOfARosterThatIsActivatedAfterTheStart` |
 | The record of the latest broadcast is damaged | It read like a gap, and was skipped | `TestDamagedEntryInTheSearchEndsTheChannel` |
-| Two backups are restored, the older one first, and a time gap hides what followed the first | The first restoration continued the channel | `test/repro/core/restored_pending_tip_forks_after_gap.py` |
+| Two backups are restored, the older one first, and a time gap hides what followed the first | The first restoration continued the channel | `TestRestoredSenderForksNoChannel/PendingTipRestoredAfterAGap` |
 | Network time has stepped back | A new time gap seemed older than the snapshot | `TestTimeGapAfterAStepBackEndsTheChannel` |
 
 **Fix.** Each write of the outbox syncs a random nonce to a file beside the key, before anything is sent. An outbox without that nonce is a copy, and its

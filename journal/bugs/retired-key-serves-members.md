@@ -8,6 +8,6 @@
 
 **Fix.** The serial of the desk's newest roster counts too.
 
-**Test.** `TestStoredRosterRetiresTheServicesKey`, and `test/repro/commands/retired_key_serves_members.py`.
+**Test.** `TestStoredRosterRetiresTheServicesKey`.
 
 **Cost.** Members do not call a restored service whose key the network has retired, until `rotate-signing-key`.

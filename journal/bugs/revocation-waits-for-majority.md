@@ -9,4 +9,4 @@
 **Why it stays.** 43% is beyond the fault bound of 35%, and beyond its maximum of 40%. `revoke` exits with 1, and `recover --no-network` completes the revocation, as docs/operator.md says.
 With 2 of 7 down, `revoke` succeeds by itself.
 
-**Test.** `test/repro/commands/revocation_waits_for_majority.py` checks the first case, and its control the second.
+**Test.** `TestNetworkOutlastsFaultsDuringRosterChanges/RevocationWith3Of7RelaysDown` checks the first case, and its control the second.

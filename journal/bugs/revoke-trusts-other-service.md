@@ -8,6 +8,6 @@
 
 **Fix.** They also require that their directory's `serve.lock` is held. An ID in the registry was rejected, because a copy has it too.
 
-**Test.** `TestRevocationNeedsFreshEvidenceFromTheNetwork`, and `test/repro/commands/revoke_trusts_other_service.py`.
+**Test.** `TestRevocationNeedsFreshEvidenceFromTheNetwork`.
 
 **Cost.** None.

@@ -7,4 +7,4 @@
 
 **Fix.** The publisher writes the registry when it finds the signs of a snapshot. That write also records the boot ID again.
 
-**Test.** `TestRunningServiceReportsSuspendedInvitations`, and `test/repro/commands/running_service_hides_suspension.py`.
+**Test.** `TestRunningServiceReportsSuspendedInvitations`.

@@ -8,6 +8,6 @@
 
 **Fix.** An adoption records that range as foreign, until the registry publishes.
 
-**Test.** `TestSecondRecoveryAdoptsLaterRostersOfTheAdoptedKey`, and `test/repro/commands/second_recover_undoes_own_roster.py`.
+**Test.** `TestSecondRecoveryAdoptsLaterRostersOfTheAdoptedKey`.
 
 **Cost.** None.

@@ -27,7 +27,6 @@ Two more cases have the same cause:
 
 A stamp from before the node knew network time fixes the hour only as well as the host's clock does. A channel whose lost broadcast the node does not find [reuses its sequence](machine-snapshot-reuses-sequence.md).
 
-**Tests.** `TestOutboxGenerationChangesOnlyWithALossOrRestoration`, `TestOnlyARecentStampOfThisLogStores`, `TestStampOfAnotherBootStoresNothing`, and
-`test/repro/clients/send_duplicates_after_restore.py`. `TestRepeatAfterARollbackIsNoSecondTip` failed for all three of its tips before the second fix.
+**Tests.** `TestOutboxGenerationChangesOnlyWithALossOrRestoration`, `TestOnlyARecentStampOfThisLogStores`, `TestStampOfAnotherBootStoresNothing`. `TestRepeatAfterARollbackIsNoSecondTip` failed for all three of its tips before the second fix.
 
 **Cost.** Two writes' nonces differ in 40 random bits instead of 64. A submission that a reboot interrupts before it is stored ends as unknown.

@@ -6,4 +6,4 @@
 
 **Fix.** It uses those retries, which the Go client exports as `WaitForStatus`.
 
-**Test.** `TestSendRepeatsItsFirstRequest`, and `test/repro/commands/send_exits_at_interrupted_status.py`.
+**Test.** `TestSendRepeatsItsFirstRequest`.

@@ -11,8 +11,7 @@ a waiting revocation omits the margin and has at least 1.5 s to spread. The five
 `serve` and `set` refuse a `round_ms` with which even that does not fit. Refusing all delays under 8 s would have stopped services that
 follow the released guide.
 
-**Test.** `TestRevocationTakesEffectWithinTwoOfTheShortestDelays`, `TestRoundThatIsTooLongForTheDelayIsRefused`, and
-`test/repro/commands/short_delay_exceeds_revocation_deadline.py`.
+**Test.** `TestRevocationTakesEffectWithinTwoOfTheShortestDelays`, `TestRoundThatIsTooLongForTheDelayIsRefused`.
 
 **Cost.** On slow links, such a roster can make a node stale for a moment. A service with too long a round does not start until it gets a
 longer delay.

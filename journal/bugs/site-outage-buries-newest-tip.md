@@ -21,7 +21,7 @@ such a link, and the live offer came at the tenth entry.
 then skip it, so the store must refuse for positions that a search has listed. The outage would also have to remain one catch-up, and the offers of a
 link's first frame must await its status.
 
-**Test.** `TestOnlyANewLinkToACaughtUpNeighborPreventsAHistoryMark`, and `test/repro/clients/site_outage_buries_newest_tip.py` with and without `--stop`.
+**Test.** `TestOnlyANewLinkToACaughtUpNeighborPreventsAHistoryMark`, and the [former script](../one-test-harness.md) `clients/site_outage_buries_newest_tip` with and without `--stop`.
 `TestRecentMessageFromANeighborThatCatchesUpIsNoHistory` is the expected failure.
 
 **Cost.** A new tip counts as history if only neighbors that have lagged offer it before its body arrives.

@@ -8,6 +8,6 @@
 
 **Fix.** It copies them to memory under the lock, and writes afterwards.
 
-**Test.** `TestBackupWritesWithoutTheRegistrysLock`, and `test/repro/commands/slow_backup_blocks_revocation.py`.
+**Test.** `TestBackupWritesWithoutTheRegistrysLock`.
 
 **Cost.** None.

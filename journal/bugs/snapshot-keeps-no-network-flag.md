@@ -9,6 +9,6 @@ readmitted a revoked desk.
 
 **Fix.** The confirmation expires after 10 minutes, and [a snapshot that the host shows](snapshot-without-evidence.md) drops it at once.
 
-**Test.** `TestSnapshotKeepsNoUnusedConfirmationThatTheNetworkIsGone`, and `test/repro/commands/snapshot_keeps_no_network_flag.py`.
+**Test.** `TestSnapshotKeepsNoUnusedConfirmationThatTheNetworkIsGone`.
 
 **Cost.** A later start needs the command again.

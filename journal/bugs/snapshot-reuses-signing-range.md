@@ -9,6 +9,6 @@
 **Fix.** `recover` compares the roster's signing key with its own. If another key has its range, nothing is signed until a further
 `rotate-signing-key`.
 
-**Test.** `TestSnapshotSharesNoSerialsWithALaterSigningKey`, and `test/repro/commands/snapshot_reuses_signing_range.py`.
+**Test.** `TestSnapshotSharesNoSerialsWithALaterSigningKey`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `recover` ends a revocation if the roster lists the key with which the desk has joined after it.
 
-**Test.** `TestSnapshotKeepsADeskThatJoinedAfterItsRevocation`, and `test/repro/commands/snapshot_revokes_reinvited_desk.py`.
+**Test.** `TestSnapshotKeepsADeskThatJoinedAfterItsRevocation`.
 
 **Cost.** None.

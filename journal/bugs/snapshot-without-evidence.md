@@ -28,7 +28,7 @@ bytes and gets the same messages in both, so it admits in both or in neither.
 | Confirm them with `readmit --all` | Built and replaced. It also readmitted the desks that an earlier `recover` had left unconfirmed |
 | Suspend them at every start | Not built. Each upgrade or reboot would stop all joins until the operator acts, and invitations are promised to outlast an upgrade |
 
-**Test.** `TestSnapshotThatNoRosterContradictsRevivesNoInvitation`, and `test/repro/commands/snapshot_without_evidence.py` with and without
+**Test.** `TestSnapshotThatNoRosterContradictsRevivesNoInvitation`, and the [former script](../one-test-harness.md) `commands/snapshot_without_evidence` with and without
 `--overwrite` and `--image`.
 
 **Cost.** After a power failure, or a move of the state directory to another disk, invited desks wait for `readmit --invitations`. Members are not

@@ -8,6 +8,6 @@
 
 **Fix.** While a roster that it must refuse is in force at most outbound neighbors, a node answers no request for a message. It still receives.
 
-**Test.** `TestNodeServesNoMessageWhileAConflictingRosterIsInForce`, and `test/repro/commands/stale_relay_serves_revoked_desk.py`.
+**Test.** `TestNodeServesNoMessageWhileAConflictingRosterIsInForce`.
 
 **Cost.** Until it reopens, the relay counts against the fault bound as a neighbor that withholds. [A restart opens a window](restarted-relay-serves-revoked-desk.md).

@@ -12,8 +12,7 @@ process gets `outcome_unknown`.
 **Rejected.** Answering 410 after every restart leaves each submission that a restart interrupts unknown. A single total goes back at a
 crash, to before stamps that were already issued.
 
-**Test.** `TestClockStepWithARestartMakesNoStampYounger`, `TestStampAgesByTheUptimeOfAnEarlierProcess`, and
-`test/repro/history/step_with_restart_defeats_stamp.py`.
+**Test.** `TestClockStepWithARestartMakesNoStampYounger`, `TestStampAgesByTheUptimeOfAnEarlierProcess`.
 
 **Cost.** Version 5 of the outbox. After a crash, the time of its last write stays on disk for up to 3 minutes of uptime. An unstored
 submission ends as unknown if its stamp is from a process that never wrote the outbox, or is over 31 restarts old.

@@ -11,7 +11,7 @@ shorter.
 own changes. If the thief has added members meanwhile, the repeat also appends revoked entries. Their number starts at 16 and at least
 doubles with each further attempt, up to the roster's limit of 2^20, which bounds the attempts at under 20.
 
-**Test.** `TestStolenKeyThatKeepsPublishingIsRetired`, and `test/repro/commands/stolen_key_blocks_recovery.py` with and without
+**Test.** `TestStolenKeyThatKeepsPublishingIsRetired`, and the [former script](../one-test-harness.md) `commands/stolen_key_blocks_recovery` with and without
 `--members`.
 
 **Cost.** An operator who repeats an undo with a second outdated copy, instead of the refusing member's, loses the revocations after

@@ -13,4 +13,4 @@ That left other systems, system accounts and kernels without socket diagnostics 
 
 **Fix.** [Pinned TLS](../client-channel.md) replaced the check.
 
-**Test.** `TestForwardingListenerReadsNeitherTokenNorTip` and `test/repro/clients/stopped_tunnel_reveals_token.py`.
+**Test.** `TestForwardingListenerReadsNeitherTokenNorTip`.

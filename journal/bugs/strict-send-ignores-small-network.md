@@ -8,7 +8,6 @@
 **Fix.** While the size is unknown, `send` only looks up its key. If the node lacks that, it reads the status again before it
 stores the tip.
 
-**Test.** `TestStrictSendChecksTheNetworkOfANodeThatWaitedForItsKey`, and
-`test/repro/commands/strict_send_ignores_small_network.py`.
+**Test.** `TestStrictSendChecksTheNetworkOfANodeThatWaitedForItsKey`.
 
 **Cost.** None.

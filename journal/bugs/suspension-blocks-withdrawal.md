@@ -7,4 +7,4 @@ address was published once the operator had confirmed the invitations.
 
 **Fix.** A repeat with the same keys and no offer passes. The desk stays suspended.
 
-**Test.** `TestSuspendedDeskCanWithdrawItsOfferToRelay`, and `test/repro/commands/suspension_blocks_withdrawal.py`.
+**Test.** `TestSuspendedDeskCanWithdrawItsOfferToRelay`.

@@ -9,4 +9,4 @@ the undo had set back.
 **Fix.** The request names the port in the desk's own roster. If that differs, the port counts as in use, and the desk is told to stop
 its node.
 
-**Test.** `TestJoinAfterAnUndoRegistersNoUntestedPort`, and `test/repro/commands/undo_registers_untested_port.py`.
+**Test.** `TestJoinAfterAnUndoRegistersNoUntestedPort`.

@@ -11,7 +11,7 @@ majority, which needed the waiting relays.
 earlier relays get the roster even if that node has no neighbor. New members never count.
 
 **Test.** `TestRelaysThatWaitForTheirNewKeysCountAsReachable`, and `test/repro/commands/unspread_key_changes_stall_network.py`, and
-`test/repro/commands/rotating_relay_cannot_return.py`.
+`TestNetworkOutlastsFaultsDuringRosterChanges/RelayMissesItsKeyChangeWhileAnotherIsDown`.
 
 **Cost.** A key that checked in before the upgrade does not count. If half of the relays rotate while only the directory node's port is
 blocked, they change over, and by reading the network can lack a majority until that ends.

@@ -12,7 +12,7 @@ it, and a stale node [fetches it from the service](desk-stranded-by-key-rotation
 key does not block the next one.
 
 **Test.** `TestStaleNodeFetchesTheRosterFromTheService` and `TestKeyChanges/DirectoryPassesOnARosterThatIsInForce`.
-In `test/repro/commands/withheld_roster_blocks_senders.py`, a firewall withholds the entries from a real desk.
+In the [former script](../one-test-harness.md) `commands/withheld_roster_blocks_senders`, a firewall withholds the entries from a real desk.
 
 **Cost.** None beyond those. If the operator's host dies just after only a colluder has got the roster, senders still wait for its
 return.
