@@ -13,7 +13,8 @@
 - `fetched_roster_stalls_network` had become weaker: with appointed directories, its cut-off service signed no roster that a desk could fetch. Its port has a single directory, and requires that roster.
 - `outdated_recovery_with_new_keys` is kept, and why it has failed on a loaded machine is still unknown.
 
-**Results.** In 36 faults and returns of single directories, acceptance paused for 0.46 to 2.82 s on a heavily loaded machine. The ports found [one bug](bugs/new-directories-wait-for-a-cut-off-set.md).
+**Results.** In 36 faults and returns of single directories, acceptance paused for 0.46 to 2.82 s on a heavily loaded machine. The checker caught a build that records no gaps.
+`TwoBurstsOf22Feeds` and `PendingFeedLeavesTokensForTips` failed in their set-up: their bursts did not cause rationing. The ports found [one bug](bugs/new-directories-wait-for-a-cut-off-set.md).
 
 ## The scripts
 
@@ -22,7 +23,7 @@
 | Ported | 112 | The scenario in `test/faults` has passed, and the script is deleted |
 | Covered | 111 | The Go test was read, and has the script's trigger and outcome, mostly within one package instead of on processes. The script is deleted |
 | Obsolete | 1 | Its mechanism is gone, and the script is deleted |
-| Unproven | 7 | The scenario exists, but has yet to pass: it was not run, or ran without enough cores. The script stays |
+| Unproven | 7 | The scenario exists, but has yet to pass: it has not run to its end, or its set-up failed. The script stays |
 | Kept | 42 | The script stays, because there is no Go test or that is narrower |
 | Not ported | 105 | The script was never in this repository. The test is the one that the bug's entry names, and was not compared with it |
 

@@ -7,6 +7,6 @@
 **Fix.** After 15 s of failures while the disk serves other reads, the file is renamed and a new one begins. A loss that only
 the old file recorded stays unnoticed.
 
-**Test.** `TestBadSectorInTheWatermarkHidesNoLaterErasure`, and `test/repro/core/bad_watermark_hides_erasures.py`.
+**Test.** `TestBadSectorInTheWatermarkHidesNoLaterErasure`.
 
 **Cost.** None.
