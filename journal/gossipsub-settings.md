@@ -86,7 +86,7 @@ Peer scoring, partial messages and unencrypted links were not tried. Nor were bu
 
 Two reach checks failed for reasons that seem to lie in the overloaded machine. Among 2,000 routers with `d=0 history=1 factor=1`, one message reached only its sender,
 and a repeat with the same seed reached 100%. Among 20,000 with `heartbeat=2s`, the mean was 31%, and one message did not reach even its sender in time.
-The check now returns an error, not a verdict, if a connection is lost or its timers are late.
+The check now returns an error, not a verdict, if a connection is lost or its timers are late. A repeat of the second run gave that error.
 
 ## The comparison
 
