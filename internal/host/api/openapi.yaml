@@ -535,7 +535,7 @@ components:
           additionalProperties: false
           required: [kind]
           properties:
-            kind: {type: string, enum: [channel, time, retention, unreadable, skipped]}
+            kind: {type: string, enum: [channel, time, retention, unreadable, skipped, blocked], description: Only the logs of earlier releases have blocked.}
             ids: {type: array, items: {$ref: "#/components/schemas/Digest"}, description: The messages that exceeded the download budget.}
             is_skipped: {type: boolean, description: Present in a channel gap whose last message is in an earlier skipped gap.}
             entry_count: {type: integer, minimum: 1}

@@ -26,7 +26,7 @@ type inviteCommand struct {
 	Domain  string `placeholder:"NAME" xor:"domain" help:"The desk's failure domain, such as its hosting provider. Default: its subnet."`
 	NoRelay bool   `xor:"relay" help:"Do not let the desk relay."`
 	Renew   bool   `help:"Also replace invitations that are still open. The earlier ones stop working."`
-	Name    string `arg:"" optional:"" help:"The desk's name, which only you see."`
+	Name    string `arg:"" optional:"" help:"The desk's name. Other desks see it only on the questions that this desk signs."`
 }
 
 // Validate implements kong's check of a command's arguments.
