@@ -262,6 +262,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)
 - [New relays formed a second network if one old relay was cut off with the directory node](one-neighbor-counts-as-spread.md)
 - [One neighbor could name the sender of a series of single tips](one-neighbor-names-series.md)
+- [A feed whose predecessor the chain had lost stayed pending without end](orphaned-feed-stays-pending.md)
 - [200 orphans a second caused strict mode](orphans-counted-repeatedly.md)
 - [The orphans of one member blocked an honest channel](orphans-fill-repair-slots.md)
 - [A program that kept the disk full took the erasure's reserve](other-writer-takes-erasure-reserve.md)

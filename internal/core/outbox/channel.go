@@ -58,7 +58,17 @@ func (outbox *Outbox) getEndCause(channel Channel) endCause {
 
 // isUnindexed reports whether the directories have lost the listing that the channel's next broadcast would follow.
 func (outbox *Outbox) isUnindexed(channel Channel) bool {
-	return channel.Listed.Sequence > 0 && channel.Listed.Sequence == channel.Last.Sequence && channel.Listed.Position < outbox.Inbox.Chain.Head().IndexStart
+	return outbox.isListedBeforeIndex(channel, channel.Last.Sequence)
+}
+
+// followsUnindexed reports whether they have lost the listing of the predecessor of pending.
+func (outbox *Outbox) followsUnindexed(pending *entry) bool {
+	index := findTag(outbox.channels, pending.Receipt.Tag)
+	return index >= 0 && outbox.isListedBeforeIndex(outbox.channels[index], pending.Receipt.Sequence-1)
+}
+
+func (outbox *Outbox) isListedBeforeIndex(channel Channel, sequence uint32) bool {
+	return sequence > 0 && channel.Listed.Sequence == sequence && channel.Listed.Position < outbox.Inbox.Chain.Head().IndexStart
 }
 
 func (channel Channel) hasKey() bool { return channel.Key != message.ChannelKey{} }

@@ -61,6 +61,8 @@ type transmission struct {
 	isOrphanRepeat bool
 	// wasPredecessorFinal applied when the latest repeat began.
 	wasPredecessorFinal bool
+	// orphanedHeight is that of the first chain.ReasonOrphan of such a repeat, or 0. A public broadcast is repeated without limit.
+	orphanedHeight chain.Height
 	// rejection is zero unless a checkpoint has set the message aside since the latest repeat.
 	rejection rejection
 	// The bursts amount to seriesCount series (backoff.go). recoveredSeriesCount and recoveredDecideAt

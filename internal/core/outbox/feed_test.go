@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
 )
 
 var inFeed = outbox.Submission{Payload: tip, Channel: "feed", IsPublic: true}
@@ -118,5 +119,45 @@ func TestFeedRateGrowsOnlyWhileItIsUsed(t *testing.T) {
 	f.runFeedRounds(1, true, 0)
 	if idleCount, laterCount := f.runFeedRounds(30, false, 0), f.runFeedRounds(4, false, 0); idleCount != 60 || laterCount <= idleCount {
 		t.Errorf("the feed took %d and then %d submissions; expected 60 and more", idleCount, laterCount)
+	}
+}
+
+// submitAfterAccepted returns the pending second broadcast of a feed.
+func (f *fixture) submitAfterAccepted() *message.Message {
+	sent := f.submitMany(inFeed, 2)
+	f.TakeReleases(f.getTime())
+	f.assertAcceptedOnReturn(sent[0])
+	return sent[1]
+}
+
+func TestFeedEndsIfEachRepeatIsAnOrphan(t *testing.T) {
+	f := newFixture(t)
+	orphan := f.submitAfterAccepted()
+	for range chain.OrphanLifetime {
+		f.rejectMessage(orphan, chain.ReasonOrphan)
+		f.runUntil(f.round + 4)
+		f.TakeReleases(f.getTime())
+	}
+	f.assertState(orphan, outbox.StatePending)
+	for range 2 * chain.OrphanLifetime {
+		if f.runUntil(f.round + 4); len(f.TakeReleases(f.getTime())) > 0 {
+			f.rejectMessage(orphan, chain.ReasonOrphan)
+		}
+		f.publishCheckpoint()
+	}
+	f.assertState(orphan, outbox.StateFailed)
+	f.assertEnded("feed", "has failed")
+}
+
+func TestFeedEndsAtOnceIfARebuiltIndexLacksItsPredecessor(t *testing.T) {
+	for indexStart, expected := range []outbox.State{outbox.StatePending, outbox.StateFailed} {
+		f := newFixture(t)
+		orphan := f.submitAfterAccepted()
+		f.directory.header.IndexStart = chain.Position(indexStart)
+		f.rejectMessage(orphan, chain.ReasonOrphan)
+		f.runUntil(f.round + 2*retryRounds)
+		if f.assertState(orphan, expected); expected == outbox.StateFailed {
+			f.assertEnded("feed", "no record")
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -82,13 +83,16 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	head, result, rejected := outbox.Inbox.Chain.Head(), pending.Search.Result, pending.rejection
 	// The chain lacks a predecessor that is final here, even after a repeat, and has discarded the orphan.
 	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && (pending.wasPredecessorFinal || pending.repeatCount >= maxRepeatCount) &&
-		head.Height > rejected.height+chain.OrphanLifetime
+		head.Height > cmp.Or(pending.orphanedHeight, rejected.height)+chain.OrphanLifetime
 	isExhausted := pending.phase == phaseDropped && pending.repeatCount >= maxRepeatCount && predecessor == nil && rejected.reason == 0
 	switch {
 	case result == SearchGapAfterSending, result == SearchGapBeforeSending && (pending.recoveredSeriesCount >= gapSeriesCount || isExhausted):
 		outbox.failInGap(pending)
 	case rejected.reason == chain.ReasonSequenceTaken:
 		outbox.handleFork(pending.Receipt.Tag, pending.Receipt.Sequence)
+	case result == SearchOpen && outbox.followsUnindexed(pending):
+		outbox.endChannel(pending.Receipt.Tag, endUnlisted)
+		outbox.failChannel(pending.Receipt.Tag, pending.Receipt.Sequence)
 	case pending.IsWithheld, isOrphaned, pending.Message.Hour() < head.FirstOpenHour && !outbox.canSend(pending):
 		outbox.failChannel(pending.Receipt.Tag, pending.Receipt.Sequence)
 	}

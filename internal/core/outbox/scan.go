@@ -108,7 +108,7 @@ func (outbox *Outbox) voidPositions(validEnd chain.Position) {
 	s.scanned.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})
 	s.channelsScannedEnd = min(s.channelsScannedEnd, validEnd)
 	for _, pending := range outbox.entries {
-		pending.acceptance, pending.rejection = acceptanceTimer{}, rejection{}
+		pending.acceptance, pending.rejection, pending.orphanedHeight = acceptanceTimer{}, rejection{}, 0
 		if search := &pending.Search; search.Position >= validEnd {
 			if search.Position = validEnd; search.Result == SearchListed {
 				search.Result = SearchOpen
@@ -214,6 +214,9 @@ func (outbox *Outbox) scanRejections(now clock.Instant, head *chain.Checkpoint) 
 			own.Search.Result = SearchGapAfterSending
 		default:
 			own.rejection, own.repeatAt = rejection{rejected.Reason, head.Height}, min(now.ToLocal(head.Time), now.Local).Add(repeatDelay)
+			if rejected.Reason == chain.ReasonOrphan && own.wasPredecessorFinal && own.orphanedHeight == 0 {
+				own.orphanedHeight = head.Height
+			}
 		}
 	}
 }
