@@ -73,11 +73,24 @@ func (follower *Follower) GetHeadCheckpoint() *chain.Checkpoint {
 // HasConflict reports whether this epoch's directories have signed two different chains.
 func (follower *Follower) HasConflict() bool { return follower.hasConflict }
 
-// SetEpoch moves to a verified epoch with a higher number, and forgets the checkpoints that it voids.
-func (follower *Follower) SetEpoch(next *chain.Epoch) {
+// FindValidEnd returns the position from which next voids this node's listings. A checkpoint across the epoch's valid end
+// is of another branch, and void as a whole, because a new head would replace it before VerifyAncestors could read it.
+func (follower *Follower) FindValidEnd(next *chain.Epoch) (chain.Position, error) {
+	validEnd := next.GetValidEnd(follower.epoch.Number())
+	checkpoint, err := follower.ReadApplied(validEnd)
+	if checkpoint != nil && validEnd < follower.head.Listed.End {
+		validEnd = checkpoint.Listed.First
+	}
+	return validEnd, err
+}
+
+// SetEpoch moves to a verified epoch with a higher number, and forgets the checkpoints from validEnd on, which is the result of FindValidEnd.
+func (follower *Follower) SetEpoch(next *chain.Epoch, validEnd chain.Position) {
 	follower.expectHistory(next.Base.Listed.End, next.Base.ExtendHistoryHash())
 	if follower.epoch != nil {
-		validEnd := next.GetValidEnd(follower.epoch.Number())
+		if validEnd < next.GetValidEnd(follower.epoch.Number()) {
+			follower.firstAbandoned = min(follower.firstAbandoned, validEnd)
+		}
 		follower.stored.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})
 		follower.unverified.First = min(follower.unverified.First, validEnd)
 	}

@@ -38,16 +38,21 @@ func (follower *Follower) DropBefore(end chain.Position) {
 // ReadCheckpoint returns the checkpoint that lists position, or nil if this node lacks it. The node fetches
 // every checkpoint from the floor on, whoever reads it. An error means that the answer is unknown for now.
 func (follower *Follower) ReadCheckpoint(position chain.Position) (*chain.Checkpoint, error) {
+	checkpoint, err := follower.ReadApplied(position)
+	if checkpoint == nil || !follower.epoch.Contains(&checkpoint.Header) {
+		return nil, err
+	}
+	return checkpoint, nil
+}
+
+// ReadApplied is ReadCheckpoint, but also returns a void checkpoint, so that the node can undo its listings.
+func (follower *Follower) ReadApplied(position chain.Position) (*chain.Checkpoint, error) {
 	for _, known := range slices.Backward(follower.recent) {
 		if known.Listed.Contains(position) {
 			return known.Checkpoint, nil
 		}
 	}
-	checkpoint, err := follower.store.ReadCheckpoint(position)
-	if checkpoint == nil || !follower.epoch.Contains(&checkpoint.Header) {
-		return nil, err
-	}
-	return checkpoint, nil
+	return follower.store.ReadCheckpoint(position)
 }
 
 // LoadCheckpoint is ReadCheckpoint, and has the checkpoint fetched again if the store has lost it. Neighbors

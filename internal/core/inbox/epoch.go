@@ -11,19 +11,21 @@ import (
 // epochChange is a new epoch whose void positions the inbox is still undoing.
 type epochChange struct {
 	next *chain.Epoch
-	// remaining has the void positions that are not yet early keys again.
-	remaining chain.Range
+	// validEnd is the result of Follower.FindValidEnd, once hasValidEnd.
+	validEnd    chain.Position
+	hasValidEnd bool
+	// The void positions before undoneEnd are early keys again.
+	undoneEnd chain.Position
 }
 
 // HandleEpoch moves to a verified epoch of this network, unless the node has that one or a higher one.
 // The messages whose listings it voids return to the pool, so that the new directories list them again.
 func (inbox *Inbox) HandleEpoch(now clock.Instant, next *chain.Epoch) {
-	current, head := inbox.Chain.Epoch().Number(), inbox.Chain.Head()
-	if next.Number() <= max(current, inbox.epochChange.next.Number()) {
+	if next.Number() <= max(inbox.Chain.Epoch().Number(), inbox.epochChange.next.Number()) {
 		return
 	}
 	inbox.now = inbox.selectTime(now)
-	inbox.epochChange = epochChange{next, chain.Range{First: max(next.GetValidEnd(current), head.Floor), End: head.Listed.End}}
+	inbox.epochChange = epochChange{next: next}
 	if inbox.restoreTail() {
 		inbox.finishEpochChange()
 	}
@@ -35,23 +37,41 @@ func (inbox *Inbox) finishEpochChange() bool {
 	if change.next == nil {
 		return true
 	}
-	for ; !change.remaining.IsEmpty(); change.remaining.First++ {
-		if inbox.undoDelivery(change.remaining.First) != nil {
-			return false
-		}
+	if inbox.undoVoidPositions() != nil {
+		return false
 	}
-	void := chain.Range{First: change.next.GetValidEnd(inbox.Chain.Epoch().Number()), End: chain.MaxPosition}
+	void := chain.Range{First: change.validEnd, End: chain.MaxPosition}
 	if index := slices.IndexFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End >= void.First }); index >= 0 {
 		inbox.retention[index].End, inbox.retention = void.First, inbox.retention[:index+1]
 	}
 	if gap, current := change.next.Gap, inbox.Chain.Epoch(); gap.Until != 0 && (current == nil || gap != current.Gap) {
 		inbox.appendGap(Gap{From: gap.From, Until: gap.Until})
 	}
-	inbox.Chain.SetEpoch(change.next)
+	if void.First < change.next.GetValidEnd(inbox.Chain.Epoch().Number()) {
+		inbox.completeUntil = 0 // It is that of another branch.
+	}
+	inbox.Chain.SetEpoch(change.next, void.First)
 	inbox.completeUntil, inbox.history.end = min(inbox.completeUntil, change.next.Base.Time), change.next.Base.Listed.End
 	inbox.replication, *change = replication{logEnd: inbox.Log.End()}, epochChange{}
 	inbox.reopenPositions(void)
 	return true
+}
+
+// undoVoidPositions resumes after an error, which means that a read is in progress.
+func (inbox *Inbox) undoVoidPositions() (err error) {
+	change, head := &inbox.epochChange, inbox.Chain.Head()
+	if !change.hasValidEnd {
+		if change.validEnd, err = inbox.Chain.FindValidEnd(change.next); err != nil {
+			return err
+		}
+		change.hasValidEnd, change.undoneEnd = true, max(change.validEnd, head.Floor)
+	}
+	for ; change.undoneEnd < head.Listed.End; change.undoneEnd++ {
+		if err := inbox.undoDelivery(change.undoneEnd); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // undoAbandoned treats the positions of a branch that the head is not on like those that an epoch voids.
@@ -84,7 +104,7 @@ func (inbox *Inbox) undoDelivery(position chain.Position) error {
 	if !inbox.done.Contains(position) {
 		return nil
 	}
-	checkpoint, err := inbox.Chain.ReadCheckpoint(position)
+	checkpoint, err := inbox.Chain.ReadApplied(position)
 	if checkpoint == nil {
 		return err
 	}

@@ -224,3 +224,33 @@ func TestKeysAreForgottenOneRenewalSpanAfterTheChainHasClosedTheirHour(t *testin
 		t.Errorf("the first indexed hour is %d; expected %d", d.log.FirstIndexedHour(), hour)
 	}
 }
+
+// The desk's lineage has an epoch 2 after keptCount of its checkpoints, and the other lineage has one before all of them.
+func TestCheckpointThatAnotherLineageDoesNotContainIsPooledAgain(t *testing.T) {
+	for keptCount := range 3 {
+		for _, shape := range [][]int{{1}, {2}, {1, 2}, {2, 2, 1}} {
+			t.Run(fmt.Sprint(keptCount, shape), func(t *testing.T) {
+				network := newTestNetwork(t)
+				d, other := newDeskOf(t, network), chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+				for index := range 3 {
+					if index == keptCount {
+						d.HandleEpoch(d.now, d.signer.StartEpoch(keptCount))
+					}
+					messages := d.newChannel().SignMany(hour, 2)
+					d.list(messages...)
+					d.add(messages...)
+				}
+				void := d.signer.Listed
+				other.StartEpoch(0)
+				d.listBranch(other, shape)
+				d.signer = other
+				d.HandleEpoch(d.now, other.StartEpoch(len(shape)))
+				d.list(d.newChannel().Sign(hour, "overwrites a checkpoint"))
+				d.fetchBranch(other)
+				if expected := len(void) + len(other.Listed); d.CountPooled() != len(void) || int(d.log.End()) != expected {
+					t.Errorf("%d messages are pooled, and %d logged; expected %d and %d", d.CountPooled(), d.log.End(), len(void), expected)
+				}
+			})
+		}
+	}
+}
