@@ -61,6 +61,7 @@ A deadline that shrinks with the number of neighbors that have offered the tip g
 | Before, after | Release to 99%, s | Submit to acceptance, p50, s | Ingress per payload byte |
 |---|---|---|---|
 | 10,000 peers for 12 s, three seeds, with turns of 250 ms | 1.37 to 1.39, 0.97 to 0.98 | 7.40 to 7.61, 7.03 to 7.27 | 1.30, 1.31 |
+| `peak.toml --peers 3000`, whose p99 from submission fell from 5.43 to 5.22 s | 1.11, 0.82 | 6.68, 6.41 | 1.77, 1.78 |
 | 1,000 peers for 10 s under `stall` | 1.19, 0.95 | 7.20, 6.97 | 1.38, 1.38 |
 | Under `lie` | 1.10, 0.84 | 7.07, 6.86 | 1.36, 1.37 |
 | Under `flood` | 1.13, 0.88 | 7.59, 7.42 | 1.64, 1.61 |
@@ -77,3 +78,4 @@ A neighbor that announces heights early could make every head look common, so on
 
 The forward count tells a leaf's neighbors that it is one, and so would the push's timing. The adversary now uses the count. It named 0.3% of 2,007 senders before and after on `one-shot.toml --peers 1000`,
 and 0.9% and 1.0% of 800 on `anonymity/raised-bursts.toml`. With ten layers the figures were 0.2% and 0.3%, and 1.0% twice.
+The model still assumes that gossip reveals half of the honest leaves. With `plan --revealed 1`, the default shape's one-shot, retried and channel figures are 0.12, 0.52 and 2.26% instead of 0.11, 0.48 and 2.22%.
