@@ -2,7 +2,7 @@ package directory
 
 import "encoding/binary"
 
-// The first byte of each key in Storage. docs/checkpoints.md describes the values.
+// The first byte of each key in Storage. docs/disk-format.md describes the values.
 const (
 	prefixEntry      = 'e'
 	prefixGroup      = 'g'

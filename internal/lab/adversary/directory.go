@@ -29,7 +29,7 @@ var directoryBehaviors = map[string]func(directory *Colluder) Behavior{
 	"delay": newSignatureDelayer,
 }
 
-// The first byte of a wire.Frame.DirectoryMessage, as in docs/checkpoints.md.
+// The first byte of a wire.Frame.DirectoryMessage, as in docs/wire-format.md.
 const (
 	kindRaft      = 1
 	kindProposal  = 3

@@ -1,5 +1,5 @@
 // Package fuzz turns seeds into random fault schedules, simulates them and checks
-// the promises. docs/simulator.md describes what a schedule contains.
+// the promises. docs/simulator.md describes its use.
 package fuzz
 
 import (
