@@ -210,6 +210,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Colluders could test a suspect by delaying its acceptance](late-acceptance-tests-suspect.md)
 - [Undo restored a sent tip after a late confirmation](late-confirmation-keeps-undo-history.md)
 - [Accepted tips arrive late after all clocks have stepped back](late-delivery-after-a-step-back.md)
+- [An epoch that arrived after the history voided accepted tips without a gap](late-epoch-voids-accepted-tips.md)
 - [Feeds that resumed late kept the network rationed](late-feeds-keep-network-strict.md)
 - [A late second use of a login link revoked nothing](late-second-use-keeps-login.md)
 - [A late tip expired during an absence, without a gap](late-tip-expires-without-gap.md)

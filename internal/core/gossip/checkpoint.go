@@ -37,6 +37,8 @@ type headLink struct {
 	// firstHeight is that of the neighbor's first Status of its epoch.
 	firstHeight chain.Height
 	sentEpoch   chain.EpochNumber
+	// sentLossTime is the ReplicatedTime of the latest wire.Frame.Loss for the neighbor.
+	sentLossTime clock.Network
 	// The neighbor gets each height of servedEpoch once.
 	servedEpoch  chain.EpochNumber
 	servedHeight chain.Height
@@ -86,7 +88,11 @@ func (gossip *Gossip) isHeadCommon(now clock.Local) bool {
 	}) > 1
 }
 
+// sendEpoch gives a neighbor the epoch if it lacks that, and then the loss, which needs the epoch to be verified.
 func (gossip *Gossip) sendEpoch(neighbor *link) {
+	if loss := gossip.Inbox.GetLoss(); loss.ReplicatedTime > neighbor.heads.sentLossTime && gossip.isOnSameEpoch(neighbor) {
+		neighbor.heads.sentLossTime, gossip.getFrame(neighbor).Loss = loss.ReplicatedTime, new(*loss)
+	}
 	if epoch := gossip.Inbox.Chain.Epoch(); neighbor.hasStatus && epoch.Number() > max(neighbor.status.Epoch, neighbor.heads.sentEpoch) {
 		neighbor.heads.sentEpoch, gossip.getFrame(neighbor).Epoch = epoch.Number(), epoch.Bytes()
 	}
@@ -101,6 +107,9 @@ func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wi
 			return err
 		}
 		gossip.Inbox.HandleEpoch(now, epoch)
+	}
+	if frame.Loss != nil {
+		gossip.Inbox.HandleLoss(frame.Loss)
 	}
 	if frame.HeadRequest != nil {
 		gossip.serveHeads(now.Local, neighbor, *frame.HeadRequest)

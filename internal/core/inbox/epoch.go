@@ -50,7 +50,9 @@ func (inbox *Inbox) finishEpochChange() bool {
 	if void.First < change.next.GetValidEnd(inbox.Chain.Epoch().Number()) {
 		inbox.completeUntil = 0 // It is that of another branch.
 	}
+	voidHead := inbox.Chain.GetHeadCheckpoint()
 	inbox.Chain.SetEpoch(change.next, void.First)
+	inbox.rememberVoidHead(voidHead, void.First)
 	inbox.completeUntil, inbox.history.end = min(inbox.completeUntil, change.next.Base.Time), change.next.Base.Listed.End
 	inbox.replication, *change = replication{logEnd: inbox.Log.End()}, epochChange{}
 	inbox.reopenPositions(void)

@@ -254,3 +254,25 @@ func TestCheckpointThatAnotherLineageDoesNotContainIsPooledAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASignedHeaderWithVoidReplicatedPositionsCausesAGap(t *testing.T) {
+	d := newDesk(t)
+	d.listBranch(d.signer, []int{0})
+	d.signer.Replicate()
+	d.listBranch(d.signer, []int{1})
+	d.signer.Replicate()
+	unreplicated, valid := d.signer.Checkpoints[1].GetSignedHeader(), d.signer.List(d.now.Network).GetSignedHeader()
+	forged, oversized := valid, valid
+	forged.ReplicatedTime++
+	oversized.SignatureCount = 255
+	d.HandleLoss(&valid) // It is not void yet.
+	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+	for _, invalid := range []chain.SignedHeader{{}, unreplicated, forged, oversized} {
+		d.HandleLoss(&invalid)
+	}
+	d.run(time.Second)
+	d.assertLog()
+	d.HandleLoss(&valid)
+	d.run(time.Second)
+	d.assertLog(nil)
+}

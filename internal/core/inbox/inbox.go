@@ -85,6 +85,7 @@ type Inbox struct {
 	replication replication
 	persistence persistence
 	epochChange epochChange
+	void        Void
 	skips       skipState
 	declined    declinedOffers
 }
@@ -127,6 +128,7 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 	inbox.Chain.VerifyAncestors()
 	inbox.advanceSlots()
 	inbox.applyBudget()
+	inbox.recordLoss()
 	inbox.recordGap()
 	inbox.finishMigration()
 	inbox.updateCompleteHeight()

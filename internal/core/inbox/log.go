@@ -68,6 +68,7 @@ type Progress struct {
 	Migrated Migrated
 	// MayHaveSkips is durable before the log has a skip. Other logs need no lookup of skips.
 	MayHaveSkips bool
+	Void         Void
 }
 
 // MaxEarlyKeyCount bounds Progress.EarlyKeys.

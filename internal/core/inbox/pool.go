@@ -240,6 +240,9 @@ func (inbox *Inbox) removePooled(entry *Entry, next entryState) {
 
 // dropPooled removes an entry without a listing. If it was delivered, its early key stays.
 func (inbox *Inbox) dropPooled(entry *Entry) {
+	if inbox.mayBeVoid(entry) {
+		inbox.HandleLoss(&inbox.void.Head)
+	}
 	inbox.removePooled(entry, entryDropped)
 	inbox.Counters.Increment(counter.PoolEntryDropped)
 	if entry.body = nil; entry.isDelivered {

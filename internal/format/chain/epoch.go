@@ -202,6 +202,10 @@ func (epoch *Epoch) VerifyCheckpoint(network keys.NetworkID, checkpoint *Checkpo
 	if !epoch.Contains(&checkpoint.Header) {
 		return fmt.Errorf("checkpoint %d of epoch %d is not part of epoch %d", checkpoint.Height, checkpoint.Epoch, epoch.Number())
 	}
+	return epoch.verifyQuorum(network, checkpoint)
+}
+
+func (epoch *Epoch) verifyQuorum(network keys.NetworkID, checkpoint *Checkpoint) error {
 	if verified := checkpoint.verifiedEpoch.Load(); verified != nil && *verified == epoch.hash {
 		return nil
 	}

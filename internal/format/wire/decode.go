@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/extension"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
@@ -87,6 +88,12 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		frame.UnknownFields = reader.readFields()
 	}
 	frame.Pushes = readList(reader, parts&hasPushes, "push count", MaxPushCount, func() Push { return reader.readPush(network) })
+	if parts&hasLoss != 0 {
+		frame.Loss = &chain.SignedHeader{}
+		if encoded := reader.readBytes(binary.Size(frame.Loss)); !codec.Decode(encoded, frame.Loss) || !bytes.Equal(encoded, codec.Append(nil, frame.Loss)) {
+			reader.fail(errors.New("the header of a loss is not canonical"))
+		}
+	}
 	return frame
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/extension"
 )
 
@@ -27,6 +28,7 @@ const (
 	hasRosterChunk
 	hasFields
 	hasPushes
+	hasLoss
 	allParts = 1<<iota - 1
 )
 
@@ -57,7 +59,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		frame.Hello != nil, frame.Status != nil, len(frame.Offers) > 0, len(frame.Requests) > 0, len(frame.Bodies) > 0,
 		frame.HeadRequest != nil, frame.Heads != nil, frame.ListRequest != nil, frame.Lists != nil, len(frame.Epoch) > 0,
 		len(frame.DirectoryMessage) > 0, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil,
-		frame.RosterChunk != nil, len(frame.UnknownFields) > 0, len(frame.Pushes) > 0,
+		frame.RosterChunk != nil, len(frame.UnknownFields) > 0, len(frame.Pushes) > 0, frame.Loss != nil,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -86,6 +88,9 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	for _, pushed := range frame.Pushes {
 		writer.writeVarint(uint64(pushed.ForwardCount))
 		writer.writeOptionalBytes(pushed.Body.Bytes())
+	}
+	if frame.Loss != nil {
+		writer.writeBytes(codec.Append(nil, frame.Loss))
 	}
 }
 

@@ -62,6 +62,8 @@ type Frame struct {
 	Lists       *CheckpointReply
 	// Epoch is the encoding of a chain.Epoch, not yet verified. It goes to a neighbor with an older one.
 	Epoch []byte
+	// Loss is a void head whose replicated messages may not be listed again. It is not yet verified.
+	Loss *chain.SignedHeader
 	// DirectoryMessage passes between two directories.
 	DirectoryMessage []byte
 	// Bitmap is the next item of the link's availability.Stream, not yet verified.

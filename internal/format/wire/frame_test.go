@@ -38,7 +38,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		Bodies:      []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
 		Pushes:      []wire.Push{{Body: channel.Sign(1, strings.Repeat("y", payloadSize)).WithToken(message.Token{}), ForwardCount: roster.MaxMemberCount}},
 		HeadRequest: new(chain.Height(chain.MaxPosition)), Heads: reply, ListRequest: &span, Lists: reply,
-		Epoch: []byte{1}, DirectoryMessage: []byte{2}, Bitmap: []byte{3},
+		Epoch: []byte{1}, DirectoryMessage: []byte{2}, Bitmap: []byte{3}, Loss: new(reply.Checkpoints[0].GetSignedHeader()),
 		UnknownFields: []extension.Field{{Tag: 1}, {Tag: extension.Critical - 1, Value: []byte("value")}},
 	}
 }
@@ -59,6 +59,7 @@ func TestFramesRoundTrip(t *testing.T) {
 			ListRequest:      rapid.SampledFrom([]*chain.Range{nil, {}, full.ListRequest}).Draw(t, "listRequest"),
 			Lists:            replies.Draw(t, "lists"),
 			Epoch:            drawList(t, "epoch", rapid.Byte()),
+			Loss:             rapid.SampledFrom([]*chain.SignedHeader{nil, {}, full.Loss}).Draw(t, "loss"),
 			DirectoryMessage: drawList(t, "directoryMessage", rapid.Byte()),
 			Bitmap:           drawList(t, "bitmap", rapid.Byte()),
 			UnknownFields:    rapid.SampledFrom([][]extension.Field{nil, full.UnknownFields}).Draw(t, "fields"),

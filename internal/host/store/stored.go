@@ -25,6 +25,7 @@ type storedProgress struct {
 	RetentionMarks []inbox.RetentionMark
 	Migrated       inbox.Migrated
 	MayHaveSkips   bool
+	Void           inbox.Void
 }
 
 type storedMigrated struct {
@@ -46,6 +47,13 @@ var (
 		End      chain.Position
 		Position inbox.Position
 	}(inbox.RetentionMark{})
+	_ = struct {
+		Head          chain.SignedHeader
+		CompleteEnd   chain.Position
+		LogEnd        inbox.Position
+		Loss          chain.SignedHeader
+		RecordedUntil clock.Network
+	}(inbox.Void{})
 )
 
 // storedGap is an inbox.Gap in the manifest or in a record.
@@ -70,7 +78,8 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	output = appendValue(appendValue(output, stored.CompleteUntil), stored.BarHour)
 	output = appendList(appendList(appendList(output, stored.OpenGaps), stored.EarlyKeys), stored.RetentionMarks)
 	output = appendValue(appendValue(appendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
-	return appendValue(appendValue(appendList(appendList(output, migrated.ChannelGaps), migrated.Offered), migrated.IsMatched), stored.MayHaveSkips)
+	output = appendValue(appendValue(appendList(appendList(output, migrated.ChannelGaps), migrated.Offered), migrated.IsMatched), stored.MayHaveSkips)
+	return appendValue(output, stored.Void)
 }
 
 func decodeProgress(input *decoder) *inbox.Progress {
@@ -83,7 +92,7 @@ func decodeProgress(input *decoder) *inbox.Progress {
 			decodeValue[inbox.Position](input), decodeValue[clock.Network](input), decodeValue[clock.Network](input),
 			decodeList[inbox.Gap](input), decodeList[chain.Range](input), decodeValue[bool](input),
 		}),
-		decodeValue[bool](input),
+		decodeValue[bool](input), decodeValue[inbox.Void](input),
 	})
 }
 
