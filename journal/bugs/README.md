@@ -249,7 +249,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A new channel was ended for an outage that it never had](new-channel-charged-for-earlier-outage.md)
 - [A restart ended a channel for a time gap that preceded it](new-channel-ends-for-older-gap.md)
 - [A member that did not relay became a relay on a new computer](new-computer-publishes-address.md)
-- [New directories sign nothing if only the operator reaches the old ones](new-directories-wait-for-a-cut-off-set.md)
+- [New directories signed nothing if only the operator reached the old ones](new-directories-wait-for-a-cut-off-set.md)
 - [A new signing key on a returned primary undid its standby's revocation](new-key-bypasses-recovery.md)
 - [Relays that joined together never delivered an older channel](new-relays-drop-old-channel.md)
 - [A tip with many missing predecessors waited for the whole catch-up](new-tips-wait-for-catch-up.md)

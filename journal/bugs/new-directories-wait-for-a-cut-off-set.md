@@ -1,10 +1,9 @@
-# New directories sign nothing if only the operator reaches the old ones
+# New directories signed nothing if only the operator reached the old ones
 
-**Open.** Found by a schedule on real processes.
+All directories were cut off from the other relays, but not from the operator, who appointed a new set among the majority. The command saw that the old set had the index,
+so the epoch inherited one that the new set could not fetch. Tips stayed pending.
 
-**Symptom.** All directories are cut off from the other relays, but not from the operator, who appoints a new set among the majority. The epoch is published,
-but its directories warn with `directory_stopped` and sign nothing for at least 60 s. Tips stay pending.
+**Fix.** While the command awaits the first checkpoint, it asks the holders of the index whether they reach most relays. If none has for 15 s, while a quorum of the new set does, it signs a further epoch that rebuilds the index.
+A check before the first epoch would miss a holder that has yet to notice the cut, or that fails during the transfer.
 
-**Probable cause.** The appointment reaches the old set, and so has the epoch inherit an index that the new set cannot fetch. This was not traced.
-
-**Test.** `TestTipsOutlastTheLossOfTheQuorum/ReplacementOfASetThatOnlyTheOperatorReaches` is expected to fail.
+Test: `TestTipsOutlastTheLossOfTheQuorum/ReplacementOfASetThatOnlyTheOperatorReaches`.

@@ -168,7 +168,6 @@ func TestTipsOutlastTheLossOfTheQuorum(t *testing.T) {
 		}},
 		{
 			Name: "ReplacementOfASetThatOnlyTheOperatorReaches", Spec: Spec{Relays: 12},
-			KnownBug: "new-directories-wait-for-a-cut-off-set", KnownFailure: "have signed no checkpoint yet",
 			Run: func(network *Network, nodes Group) {
 				nodes[8].Broadcast(feed)
 				network.CutOff(nodes[:4]...)

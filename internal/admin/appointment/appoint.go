@@ -22,7 +22,11 @@ const (
 	// message, so the answers of most of the sample include it.
 	sampleSize   = 128
 	pollInterval = 200 * time.Millisecond
+	// indexHolderTimeout outlasts a holder's restart, because a rebuilt index ends channels.
+	indexHolderTimeout = 15 * time.Second
 )
+
+var errIndexUnreachable = errors.New("no holder of the index reaches most relays")
 
 // Appointment is the operator's decision on the next set of directories.
 type Appointment struct {
@@ -51,13 +55,24 @@ func CheckCount(count int) error {
 }
 
 // Publish signs the next epoch, gives it to the relays, and waits until its directories have signed a
-// checkpoint. It returns the epoch with an error too, once that has been signed.
+// checkpoint. It returns the epoch with an error too, once that has been signed. If they cannot get the index, a further epoch rebuilds it.
 func (appointment Appointment) Publish(ctx context.Context) (*chain.Epoch, error) {
 	lock, err := appointment.Record.lock()
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
+	epoch, err := appointment.publishEpoch(ctx)
+	if !errors.Is(err, errIndexUnreachable) {
+		return epoch, err
+	}
+	appointment.RebuildsIndex = true
+	appointment.ChooseMembers = func([]roster.Index) ([]roster.Index, error) { return ListMembers(epoch), nil }
+	rebuilding, err := appointment.publishEpoch(ctx)
+	return cmp.Or(rebuilding, epoch), err
+}
+
+func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, error) {
 	recorded, err := appointment.Record.Read(appointment.Operator.Public())
 	if err != nil {
 		return nil, err
@@ -157,7 +172,7 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	}
 	if appointment.DiscardsHistory || isQuorumLost && !survey.hasHistory(base) {
 		base, source = base.WithoutHistory(now), chain.IndexFromFloor
-	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base)) {
+	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base, false)) {
 		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
 	return chain.SignEpoch(appointment.Operator, skipNumbers(survey.Epoch, recorded), base, source, directories)
@@ -231,7 +246,8 @@ func (survey *Survey) hasHistory(base chain.Header) bool {
 }
 
 // hasIndex asks the directories from base's epoch on. Their earlier answers can be older than base.
-func (survey *Survey) hasIndex(ctx context.Context, base chain.Header) bool {
+// With needsMajority, a holder that is cut off from most relays does not count.
+func (survey *Survey) hasIndex(ctx context.Context, base chain.Header, needsMajority bool) bool {
 	for _, term := range slices.Backward(survey.Epoch.Terms[base.Epoch-1:]) {
 		var members []roster.Index
 		for _, directory := range term.Directories {
@@ -243,7 +259,8 @@ func (survey *Survey) hasIndex(ctx context.Context, base chain.Header) bool {
 		later.callRelays(ctx, members, Request{})
 		if slices.ContainsFunc(term.Directories, func(directory chain.Directory) bool {
 			report := later.reports[directory.Member]
-			return report.Key == directory.Key && report.Index.First == base.IndexStart && report.Index.End >= base.Listed.End
+			return report.Key == directory.Key && report.Index.First == base.IndexStart && report.Index.End >= base.Listed.End &&
+				(!needsMajority || !report.IsCutOff)
 		}) {
 			return true
 		}
@@ -251,8 +268,15 @@ func (survey *Survey) hasIndex(ctx context.Context, base chain.Header) bool {
 	return false
 }
 
+// isIndexUnreachable reports whether a quorum of the epoch's directories reaches most relays, and no holder of their index does.
+func (survey *Survey) isIndexUnreachable(ctx context.Context, epoch *chain.Epoch) bool {
+	connected := slices.DeleteFunc(survey.listAnswering(ListMembers(epoch)), func(member roster.Index) bool { return survey.reports[member].IsCutOff })
+	return epoch.IndexSource == chain.IndexInherited && epoch.Base.Listed.End > epoch.Base.IndexStart && survey.Epoch.Number() == epoch.Number() &&
+		len(connected) >= epoch.GetTerm().GetQuorum() && !survey.hasIndex(ctx, epoch.Base, true)
+}
+
 func (survey *Survey) waitUntilSigning(ctx context.Context, relays []roster.Index, epoch *chain.Epoch) error {
-	for {
+	for indexReachableAt := time.Now(); ; {
 		survey.callRelays(ctx, relays, Request{Epoch: epoch.Bytes()})
 		switch {
 		case survey.Epoch.Number() >= epoch.Number() && !bytes.Equal(survey.Epoch.Bytes(), epoch.Bytes()):
@@ -260,7 +284,12 @@ func (survey *Survey) waitUntilSigning(ctx context.Context, relays []roster.Inde
 		case survey.Head.Epoch == epoch.Number():
 			return nil
 		case wait.Sleep(ctx, pollInterval) != nil:
-			return fmt.Errorf("epoch %d is published, but its directories have signed no checkpoint yet: %w", epoch.Number(), context.Cause(ctx))
+			return fmt.Errorf("epoch %d is published, but its directories have signed no checkpoint yet; unless they do soon, repeat the command, "+
+				"because an epoch that spreads late voids the tips accepted meanwhile: %w", epoch.Number(), context.Cause(ctx))
+		case !survey.isIndexUnreachable(ctx, epoch):
+			indexReachableAt = time.Now()
+		case time.Since(indexReachableAt) > indexHolderTimeout:
+			return errIndexUnreachable
 		}
 		relays = ListMembers(epoch)
 	}

@@ -172,6 +172,8 @@ type Status struct {
 	PendingCount         int
 	Counters             counter.Set
 
+	// HasMajority is the result of Prober.HasMajority.
+	HasMajority bool
 	// IsMajorityUnproven: recent probes do not rule out a minority partition, whether or not the node is ready.
 	// Only the operator's node repeats that proof.
 	IsMajorityUnproven bool

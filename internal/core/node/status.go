@@ -47,7 +47,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(), TimeConfirmedAt: node.prober.GetTimeConfirmedAt(),
-		IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
+		HasMajority: node.prober.HasMajority(), IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
 		PendingCount: node.outbox.CountPending(), Counters: node.counters,
