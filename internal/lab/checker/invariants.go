@@ -169,7 +169,7 @@ func (checker *Checker) checkProgress(report *Report, index listingIndex) {
 	for peer, found := range skipped {
 		total.add(found.count, "%s", found.example)
 		for _, claim := range checker.recorders[peer].floorClaims {
-			if !checker.hasFloorReached(claim) {
+			if !checker.hasFloorReached(claim) && !checker.isGapOfLoss(claim) {
 				premature.add(1, "peer %d at %.1f s", peer, claim.at.Seconds())
 			}
 		}
@@ -184,4 +184,13 @@ func (checker *Checker) hasFloorReached(claim floorClaim) bool {
 	}
 	return slices.ContainsFunc(checker.chain.checkpoints, func(signed signedCheckpoint) bool { return covers(signed.at, &signed.Header) }) ||
 		slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool { return covers(signed.at, &signed.Base) })
+}
+
+// isGapOfLoss reports whether claim is a time gap that ends at a checkpoint whose replicated positions an epoch has voided.
+func (checker *Checker) isGapOfLoss(claim floorClaim) bool {
+	return claim.floor == 0 && slices.ContainsFunc(checker.chain.checkpoints, func(void signedCheckpoint) bool {
+		return void.ReplicatedTime == claim.floorTime && slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool {
+			return signed.at <= claim.at && signed.Number() > void.Epoch && void.ReplicatedEnd > signed.GetValidEnd(void.Epoch)
+		})
+	})
 }
