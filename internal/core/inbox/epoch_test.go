@@ -276,3 +276,19 @@ func TestOnlyASignedHeaderWithVoidReplicatedPositionsCausesAGap(t *testing.T) {
 	d.run(time.Second)
 	d.assertLog(nil)
 }
+
+func TestLossUnderASharedEpochNumberCausesAGap(t *testing.T) {
+	network := newTestNetwork(t)
+	d := newDeskOf(t, network)
+	second := chaintest.NewTerm(network.Operator, d.signer.Epoch, 1)
+	d.HandleEpoch(d.now, chaintest.NewTerm(network.Operator, second.Epoch, 1).Epoch)
+	d.signer.StartEpoch(0)
+	d.listBranch(d.signer, []int{1})
+	d.signer.RaiseFloor(1)
+	d.HandleLoss(new(d.signer.List(d.now.Network).GetSignedHeader()))
+	var violation error
+	if d.run(time.Second); d.log.End() == 0 {
+		violation = errors.New("the log has no gap")
+	}
+	knownbug.ExpectFailure(t, "late-epoch-voids-accepted-tips", violation)
+}
