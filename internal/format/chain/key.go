@@ -35,7 +35,7 @@ func cacheClaim(claim signature.Claim) {
 }
 
 func (key DirectoryKey) newClaim(input []byte, value [ed25519.SignatureSize]byte) signature.Claim {
-	return signature.Claim{Key: key[:], Input: input, Signature: value[:], IsKeyFrequent: true}
+	return signature.Claim{Key: key[:], Input: input, Signature: value[:]}
 }
 
 // Sign returns a directory's signature of input.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
 
 // minBatchSize is the least number of signatures that are faster to verify together.
@@ -17,15 +16,8 @@ const minBatchSize = 3
 // on every signature. Otherwise a crafted one could reach only some of the nodes.
 var verifyOptions = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
-// frequentKeys keeps the decompressed keys of a few epochs' directories.
-var frequentKeys = cache.NewVerifier(cache.NewLRUCache(32))
-
 // Claim says that Key, which has 32 bytes, has signed Input.
-type Claim struct {
-	Key, Input, Signature []byte
-	// IsKeyFrequent: Key is one of a few that sign all the time.
-	IsKeyFrequent bool
-}
+type Claim struct{ Key, Input, Signature []byte }
 
 // Verify reports whether all claims are true. It seeds a batch's coefficients with a hash of all its
 // inputs, as BIP-340 does, so a forger cannot choose signatures whose errors cancel out.
@@ -35,14 +27,10 @@ func Verify(claims ...Claim) bool {
 			return !ed25519.VerifyWithOptions(claim.Key, claim.Input, claim.Signature, verifyOptions)
 		})
 	}
-	batch, transcript := ed25519.NewBatchVerifierWithCapacity(len(claims)), sha256.New()
+	batch, transcript := ed25519.NewBatchVerifierWithCapacity(len(claims)).ForceNoPublicKeyExpansion(), sha256.New()
 	var inputDigest [sha256.Size]byte
 	for _, claim := range claims {
-		if claim.IsKeyFrequent {
-			frequentKeys.AddWithOptions(batch, claim.Key, claim.Input, claim.Signature, verifyOptions)
-		} else {
-			batch.ForceNoPublicKeyExpansion().AddWithOptions(claim.Key, claim.Input, claim.Signature, verifyOptions)
-		}
+		batch.AddWithOptions(claim.Key, claim.Input, claim.Signature, verifyOptions)
 		inputDigest = sha256.Sum256(claim.Input)
 		transcript.Write(claim.Key)
 		transcript.Write(inputDigest[:])
