@@ -73,7 +73,7 @@ func (operator *Operator) runTransaction(isWritable bool, run func(*registry) er
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%s holds no network; create one with \"treecast operator init\", "+
-			"or name its directory with --state-dir", operator.path)
+			"restore a backup there, or name its directory with --state-dir", operator.path)
 	case err != nil:
 		return err
 	case info.Size() == 0:

@@ -78,7 +78,8 @@ func (set DirectorySet) ListWarnings() (warnings []client.Warning) {
 	warn(count > 0 && count < minSafeDirectoryCount, "too_few_directories",
 		`the network has a single directory, and while that is down, %s; name 4 or 6 relays with %s NAME..."`, pending, appoint)
 	warn(len(failed) > 0 && set.LiveCount <= set.Quorum, "directory_quorum_at_risk",
-		"%d of %d directories are live, and acceptance needs %d: %s; restart or replace them", set.LiveCount, count, set.Quorum, strings.Join(failed, ", "))
+		`%d of %d directories are live, and acceptance needs %d: %s; restart or replace them, or give erased ones new keys with %s"`,
+		set.LiveCount, count, set.Quorum, strings.Join(failed, ", "), appoint)
 	warn(count > 0 && !set.IsFresh && !set.HasConflict, "no_checkpoints", `no new checkpoint arrives, so %s; see "treecast operator directories"`, pending)
 	warn(set.HasConflict, "checkpoint_conflict",
 		`the directories have signed two different chains, so %s; at least two are corrupt or were rolled back; replace them with %s NAME..."`, pending, appoint)

@@ -92,7 +92,7 @@ func waitForPresentRoster(state *operator.Operator) error {
 			return errors.Join(err, errors.New("the directory node is not ready, so its roster may be obsolete, and "+
 				"nothing was changed. If it is still catching up, repeat the command later. If its key, or those of the relays, were "+
 				"replaced since the backup, get the directory data/rosters from a connected member, "+
-				"and pass it as --roster"))
+				"and pass it as --roster. If half of the relays are gone for good, do the same, and then run recover --no-network"))
 		}
 	}
 }

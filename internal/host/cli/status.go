@@ -114,7 +114,7 @@ func printChainStatus(status client.ChainStatus) {
 	case status.IsFresh:
 		fmt.Printf("Chain:    checkpoint %d of epoch %d; %d messages await the next\n", status.Height, status.Epoch, status.PooledCount)
 	default:
-		fmt.Printf("Chain:    no checkpoint has followed %d of epoch %d; %d messages await one\n", status.Height, status.Epoch, status.PooledCount)
+		fmt.Printf("Chain:    stalled at checkpoint %d of epoch %d; %d messages await the next\n", status.Height, status.Epoch, status.PooledCount)
 	}
 	if status.MissingCount > 0 {
 		fmt.Printf("Catch-up: %d listed messages remain to be fetched\n", status.MissingCount)
