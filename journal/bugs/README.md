@@ -78,6 +78,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A successor's repeats delayed its failed predecessor by 95 s](declined-successor-delays-resend.md)
 - [A tip that the neighbors had only declined was erased](declined-tip-is-erased-and-blocks-feed.md)
 - [A tip that was declined after an earlier time gap left no gap](declined-tip-leaves-no-gap.md)
+- [A desk with a download budget kept its tips pending after a gap](declined-tip-stays-pending-after-gap.md)
 - [A deferred tip expired unsent at a desk that ran only briefly](deferred-tip-expires-unsent.md)
 - [A second `rotate` and `join` shut a desk out for a whole activation delay](desk-rotated-twice.md)
 - [A desk that was off while all its relays replaced their keys never reconnected](desk-stranded-by-key-rotations.md)

@@ -5,6 +5,7 @@ import (
 
 	"treecast/internal/core/recent"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -28,6 +29,7 @@ type spreadOffer struct {
 	hour          message.Hour
 	tokenKeyCount uint16
 	hasToken      bool
+	addedAt       clock.Local
 }
 
 func newDeclinedOffers() (declined declinedOffers) {
@@ -39,7 +41,10 @@ func newDeclinedOffers() (declined declinedOffers) {
 func (inbox *Inbox) DeclineOffer(key message.Key, hasToken bool, holderBit uint64, quorum int) {
 	holderBits, _ := inbox.declined.holderBits.Get(key.Short)
 	if holderBits |= holderBit; bits.OnesCount64(holderBits) >= quorum {
-		offer := spreadOffer{inbox.pool.headCount + maxPooledHeadCount, key.Hour, inbox.declined.tokenKeyCount, hasToken}
+		offer := spreadOffer{inbox.pool.headCount + maxPooledHeadCount, key.Hour, inbox.declined.tokenKeyCount, hasToken, inbox.now.Local}
+		if earlier, _ := inbox.declined.spread.Get(key.Short); inbox.isDeclinedSpread(key.Short) {
+			offer.addedAt = earlier.addedAt
+		}
 		if hasToken {
 			offer.endHeadCount = inbox.pool.headCount + maxDoubtfulHeadCount
 		}
@@ -50,6 +55,9 @@ func (inbox *Inbox) DeclineOffer(key message.Key, hasToken bool, holderBit uint6
 
 func (inbox *Inbox) isDeclinedSpread(short message.ShortID) bool {
 	offer, _ := inbox.declined.spread.Get(short)
+	if offer.hour < inbox.getBarHour() && inbox.now.Local.Sub(offer.addedAt) > belowBarLifetime { // Its listing may lie in a gap.
+		return false
+	}
 	return inbox.pool.headCount < offer.endHeadCount && (offer.hasToken && offer.tokenKeyCount == inbox.declined.tokenKeyCount || !inbox.pool.areTokensEnforced)
 }
 

@@ -228,3 +228,17 @@ func TestLateCheckpointOfAPredecessorDoesNotRestartTheDeadline(t *testing.T) {
 	d.run(6 * time.Second)
 	d.assertLog(append(make([]*message.Message, 1001), messages[1000])...)
 }
+
+func TestDeclinedMessageLeavesThePoolAfterAGapLikeAFetchedOne(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	messages := d.signSingles(2, 100)
+	declined, fetched := messages[0], messages[1]
+	d.DeclineOffer(d.GetKey(declined.Fingerprint()), false, 1, 1)
+	d.add(fetched)
+	d.listBelowFloor(messages...)
+	for _, expected := range []bool{true, false} {
+		if d.run(40 * time.Second); d.IsPooled(declined.ID()) != expected || d.IsPooled(fetched.ID()) != expected {
+			t.Errorf("IsPooled is %t for the declined message, and %t for the fetched one; expected %t", d.IsPooled(declined.ID()), d.IsPooled(fetched.ID()), expected)
+		}
+	}
+}
