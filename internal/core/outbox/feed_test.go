@@ -7,6 +7,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/messagetest"
 )
 
 var inFeed = outbox.Submission{Payload: tip, Channel: "feed", IsPublic: true}
@@ -159,5 +160,39 @@ func TestFeedEndsAtOnceIfARebuiltIndexLacksItsPredecessor(t *testing.T) {
 		if f.assertState(orphan, expected); expected == outbox.StateFailed {
 			f.assertEnded("feed", "no record")
 		}
+	}
+}
+
+// The first broadcast has position 0 on an abandoned branch. On the head's branch, that position has a successor.
+func TestUnverifiedPositionsFailNoBroadcast(t *testing.T) {
+	for _, isVoid := range []bool{false, true} {
+		f := newFixture(t)
+		sent, forkHeader := f.submitMany(inFeed, 2), f.directory.header
+		f.TakeReleases(f.getTime())
+		f.publishCheckpoint(sent[0])
+		f.directory.header, f.directory.checkpoints = forkHeader, nil
+		if clear(f.directory.positions); isVoid {
+			// Two epochs share the number 2, and only the other one voids position 0.
+			firstEpoch := f.directory.epoch
+			f.signEpoch(*f.Inbox.Chain.Head())
+			f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+			f.directory.epoch = firstEpoch
+			f.signEpoch(forkHeader)
+		} else {
+			f.runUntil(f.round + 1)
+		}
+		foreign := messagetest.NewChannel(f.Roster.NetworkID(), "foreign").SignMany(sent[0].Hour(), 2)
+		first, second := f.signCheckpoint(foreign[0]), f.signCheckpoint(foreign[1])
+		f.signEpoch(f.directory.header)
+		f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+		for _, fetched := range []*chain.Checkpoint{second, first} {
+			f.Tick(f.getTime())
+			f.fetchCheckpoints(fetched)
+			f.Tick(f.getTime())
+			f.Inbox.Tick(f.getTime(), true)
+		}
+		f.runUntil(f.round + 2*retryRounds)
+		f.assertState(sent[0], outbox.StatePending)
+		f.assertState(sent[1], outbox.StatePending)
 	}
 }

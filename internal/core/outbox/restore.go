@@ -126,8 +126,12 @@ func (outbox *Outbox) detectForks(checkpoint *chain.Checkpoint) {
 		}
 	}
 	for _, channel := range outbox.channels {
-		if channel.Listed.Sequence > 0 && channel.hasKey() && hasSuccessor[channel.Listed.Position] {
+		switch {
+		case channel.Listed.Sequence == 0 || !channel.hasKey() || !hasSuccessor[channel.Listed.Position]:
+		case outbox.Inbox.Chain.IsVerified(channel.Listed.Position):
 			outbox.handleFork(channel.Tag, channel.Listed.Sequence+1)
+		default: // The position may be that of an abandoned branch, so a later search decides.
+			outbox.scanner.scanned.Remove(checkpoint.Listed)
 		}
 	}
 }

@@ -156,6 +156,9 @@ func (outbox *Outbox) scanStoredCheckpoints() {
 			return
 		case checkpoint != nil:
 			outbox.scanListings(checkpoint)
+			next = checkpoint.Listed.End
+		case !followed.IsVerified(hole.First): // VerifyAncestors has it fetched.
+			next = followed.GetUnverified().End
 		default: // It lies below the floor or is damaged. A request for it would expose this node.
 			outbox.recordGap(hole.Intersect(chain.Range{End: max(followed.Head().Floor, hole.First+1)}))
 		}
