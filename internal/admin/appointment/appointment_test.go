@@ -215,7 +215,7 @@ func TestListingsOfAnEpochThatOnlyAMinorityHasAreVoid(t *testing.T) {
 		if checkNoError(t, err); epoch.GetValidEnd(1) != 4 {
 			t.Errorf("epoch %d keeps %d positions of epoch 1; expected 4", epoch.Number(), epoch.GetValidEnd(1))
 		}
-		checkErrorText(t, epoch.VerifyCheckpoint(network.Roster.NetworkID(), cutOff.checkpoints[0]), "invalid or repeated signature")
+		checkErrorText(t, epoch.VerifyCheckpoint(network.Roster.NetworkID(), cutOff.checkpoints[0]), "unknown or repeated signer")
 	}
 }
 
