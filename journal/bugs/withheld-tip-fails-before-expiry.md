@@ -29,7 +29,7 @@ On real processes, `core/withheld_tip_fails_before_expiry` has 1,000 members, of
 
 **The deferral was then doubled,** to 72 returning desks. By calculation, 36 leave 3.3 to 3.6% before any evidence from trees, which would take thousands of samples to tell from 5%.
 `returning-desks.toml` also lets a desk stop again during its deferral, which is rare among 1,000 members, so `returning-once.toml` has one tip per desk.
-With both changes, [1.8% of 882 tips were named](../../docs/results.md#tips-that-wait-through-an-outage). The shorter deferral was not measured in the new scenario.
+With both changes, 1.8% of 882 tips were named. The shorter deferral was not measured in the new scenario.
 
 **Cost.**
 
