@@ -88,6 +88,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A relay is excluded at 45% inbound UDP loss at the directory](directory-loss-excludes-relay.md)
 - [A second `rotate directory` destroyed the published key](directory-rotated-twice.md)
 - [Stopping the service just after `rotate directory` cut the operator off](directory-rotation-interrupted.md)
+- [A restart just after an epoch without history held tips for up to an hour](discarded-history-prolongs-hold.md)
 - [A desk on a satellite link never sent a tip](distant-desk-never-sends.md)
 - [The documented way to mark a restored snapshot did nothing](documented-stamp-reset-is-ignored.md)
 - [A gap took its append time from a doubtful network time](doubtful-time-dates-gap.md)

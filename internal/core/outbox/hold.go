@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
@@ -39,6 +40,9 @@ func (outbox *Outbox) drawHold(now clock.Instant) {
 		}
 	}
 }
+
+// getSigningTime also dates a result of chain.Header.WithoutHistory, whose Time is the earliest possible.
+func getSigningTime(head *chain.Header) clock.Network { return max(head.Time, head.FloorTime) }
 
 // isHeld reports whether no burst of e may start yet.
 func (outbox *Outbox) isHeld(e *entry) bool {
