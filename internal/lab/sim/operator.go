@@ -85,6 +85,10 @@ func (operator *operator) checkDirectories(now time.Duration) error {
 	members := operator.listDirectories()
 	relays := operator.listReachable(now, members)
 	operator.publishEpoch(now, relays)
+	// Churn can stop a member of a delayed epoch for good once a later epoch omits it.
+	if len(operator.planned) > 1 && now >= operator.planned[1].At && !operator.canAppoint(now, operator.planned[0].Directories) {
+		operator.planned = operator.planned[1:]
+	}
 	isPlanned := len(operator.planned) > 0 && now >= operator.planned[0].At
 	if isPlanned {
 		members = operator.planned[0].Directories
