@@ -118,7 +118,52 @@ Eight variants ran side by side on four cores each, rotated, with 56 nodes on tm
 
 The directory dropped 3,872 datagrams in one of five runs after that change, at 70% of a core. The cause was not found.
 
+## Third pass: 7% where half was the aim
+
+The targets were 50 µs per delivery, 75 µs in channels and 0.4% of a core when idle. All three are missed.
+
+**Method.** `treecast-lab cost` replaces the subtractions. Variants ran side by side with 32 nodes each, on 32 Xeon cores at a load average of 50 to 350.
+Each row is one pair of 22 s. Two copies of one build differed by 0.7% when idle, so gains of 1% are within the noise, and the counts are the better evidence.
+
+| Change | Commit | µs per delivery | Own gain | Count |
+|---|---|---|---|---|
+| A checkpoint's signatures in one batch and its listings without reflection; the index of frames scans new entries in memory; one write for the API's TLS records | `9be1a67`, `3091b1e`, `29ca4a5` | 125.0 to 116.1 | 7% together. In the profile, checkpoints fell from 5.6 to 3.7%, and the stream from 8.2 to 6.8% | 3.24 to 2.42 MB allocated a second; 65 to 17 writes |
+| ChaCha20-Poly1305 for datagrams, which needs no key expansion | `41ca179` | 120.2 to 118.6 | 1% | 0.19 MB less a second |
+| Buffers of 63 and 128 KiB for the stream and the log | `8a72909` | 120.2 to 119.1 | 1% | 1.9 MiB less PSS |
+| Retention finds canaries by the index, and does not read every record again | `44bdacd` | 126.8 to 124.5 | 2%, once retention runs | 0.22 MB less a second |
+| Two bytes per key in the latest hours' filters | `b12b9a0` | 124.5 to 123.1 | 1%, once key files exist | 9 fewer wake-ups a second |
+| Key files verified by checksum alone | `904fc05` | Not timed | At most 0.4% | |
+
+The first row included a cache of the directories' expanded keys. It took a lock inside the core, and `d0b5b06` removed it. The rows add up to more than the longer runs below show.
+
+| Three pairs of 2 minutes | µs per delivery | Release to 99%, p99 in s |
+|---|---|---|
+| Baseline, `302261d` | 127.6, 125.6, 123.8 | 1.80, 2.11, 1.54 |
+| That with only these changes | 118.8, 116.4, 114.6 | 1.55, 1.57, 1.67 |
+| Baseline again | 129.8, 127.3, 127.3 | 1.54, 1.53, 1.65 |
+| `d0b5b06`, which also has the tree of 11 layers and the pushes | 125.8, 123.8, 123.3 | 2.42, 2.08, 1.68 |
+
+The cause of the last row's higher p99 was not found; its p50 is 0.04 to 0.10 s lower. An idle node rose from 0.92 to 1.00%, at about the commit of the deeper tree. In channels, one pair gave 168 and 165 µs.
+An idle EPYC machine was no cheaper: in alternating runs of 22 s with 48 nodes, the baseline took 134, 120 and 117 µs, and `b12b9a0` 114, 115 and 117.
+
+| Tried and not kept | Result | Why not |
+|---|---|---|
+| Profile-guided optimization | 118.4 to 120.8 µs, and a third more allocations | No gain |
+| Huge pages for the heap, by `madvise` on the runtime's arena | 116.1 to 111.7 µs, and 2 MiB more | It depends on the runtime's internals |
+| A commit every 550 ms | 114.4 to 108.7 µs | The p50 is 0.26 s later |
+| No sync of the index | 114.4 to 112.1 µs | Recovery could not tell a damaged last record from a torn one |
+| Polling every 100 ms when idle | 0.90 to 0.87% | It delays probes and the first offer |
+| Keep-alives every 2 s | 0.985 to 0.964% | Too small for a change of the protocol |
+
+- **5,000 tips a second.** A log kept 3 MiB in memory, so at that rate neighbors and streams were served from the disk, and each message was hashed three times. It now keeps 1.5 s of `max_broadcast_rate` (`9d266de`),
+  which changes nothing at the default. On the idle machine a delivery fell from 81, 57 and 58 µs in runs of 6 s to 44, 36 and 38 µs in runs of 100 s, and PSS rose from 38 to 200 MiB. That commit blames the memory for
+  the tokens that ended a run, but on the loaded machine longer runs still ended so, among them the only one of 10 minutes. The likely limit is the directories: they use 63 to 69% of one processor, and list at most 2,048 tips per checkpoint.
+- **Skipping the signature of a listed tip** was not built. Signatures are 22% of the profile in channels, but a node forwards a tip before it is listed, and the ID does not cover the signature. A neighbor could
+  supply a copy with a false one, and the node would ignore the offers of the true one. Offers and listings would first have to commit to the signature.
+- **A wrong guess** was that allocations, lookups and syncs held most of the gap. Allocation and garbage collection are a tenth of the profile, lookups 3% and syncs 4%.
+- **So few nodes overstate two costs:** each answers about 40 probes of the directories a second, an estimated 4%, and has a duty five times a second.
+
 ## What remains
 
-The direct ratio is 0.114. No row of the roofline is above a quarter of the profile. X25519 is a third of an idle node, and
-code for AVX-512 IFMA would be faster, but I know of no well-kept Go library that has it.
+`docs/performance.md` has the roofline of about 36 µs. Outside the onion no function has over 5% of the profile. The onion is 18% of a loaded node and 45% of an idle one, and
+code for AVX-512 IFMA would be faster, but I know of no well-kept Go library that has it. The key filters grow by 0.7 MB for each hour at the peak rate, so a whole day of it would probably exceed 40 MiB.
