@@ -32,6 +32,8 @@ type entry struct {
 	networkTipCount uint64
 	// unmergedTreeCount is the trees outside windows that this process has given it.
 	unmergedTreeCount int
+	// largestBurstSize is the largest Conditions.BurstSize at one of those trees.
+	largestBurstSize int
 	// isLinkable: it is a one-shot broadcast that its time may link to earlier ones (linkable.go).
 	isLinkable bool
 	// isOutcomeUnstored: the entry is final, but would be pending after a restart.

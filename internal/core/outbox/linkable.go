@@ -44,9 +44,12 @@ func (outbox *Outbox) isLinkedByTime(isSelected func(*entry) bool) bool {
 }
 
 // countLinkedTrees returns the trees of the one-shot broadcasts that a tip would closely follow now. They count toward its tree limit.
+// Raised bursts are linked at any distance, because colluders that raise them can fake the load too.
 func (outbox *Outbox) countLinkedTrees() (count int) {
+	usualSize := ComputeBurstSize(outbox.Roster.Parameters, 1)
 	for _, earlier := range outbox.entries {
-		if earlier.isOneShot() && outbox.Inbox.CountFirstMessages()-earlier.networkTipCount < minTipDistance {
+		areBothRaised := min(outbox.conditions.BurstSize, earlier.largestBurstSize) > usualSize
+		if earlier.isOneShot() && (areBothRaised || outbox.Inbox.CountFirstMessages()-earlier.networkTipCount < minTipDistance) {
 			count += earlier.unmergedTreeCount
 		}
 	}

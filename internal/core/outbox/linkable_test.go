@@ -86,19 +86,25 @@ func TestUnmergedBroadcastsStayWithinAShareOfTheNetworksTips(t *testing.T) {
 
 // Colluders know their own tips, so those hide none of the desk's.
 func TestSeriesOfTipsKeepsTheTreeLimitUnderAFakeLoad(t *testing.T) {
+	if err := checkSeriesUnderAFakeLoad(t, 7); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "fake-load-links-single-tips", checkSeriesUnderAFakeLoad(t, 3))
+}
+
+func checkSeriesUnderAFakeLoad(t *testing.T, burstSize int) (violation error) {
 	const submissionCount, fakeTipCount = 5, 20
 	f, treeCount := newMergingFixture(t), 0
 	for range submissionCount {
 		sent := f.submit("")
-		treeCount += max(f.takeBurst(outbox.Conditions{BurstSize: 7}, 10), 0)
+		treeCount += max(f.takeBurst(outbox.Conditions{BurstSize: burstSize}, 10), 0)
 		f.receive(sent)
 		f.receiveForeignTips(fakeTipCount)
 	}
-	var violation error
 	if limit := f.Roster.GetSingleTipLimits(0).MaxTreeCount; treeCount > limit {
 		violation = fmt.Errorf("%d tips had %d trees without a merge; expected at most %d", submissionCount, treeCount, limit)
 	}
-	knownbug.ExpectFailure(t, "fake-load-links-single-tips", violation)
+	return violation
 }
 
 func TestNewBurstTakesTurnsWithoutProlongingAnother(t *testing.T) {

@@ -109,10 +109,12 @@ func TestWindowsOverlapOnlyUnderLoss(t *testing.T) {
 }
 
 func TestLinkedTipsShareTheTreeLimit(t *testing.T) {
-	for otherCount, expected := range map[int]int{0: 3, 20: 7} {
-		f, conditions := newMergingFixture(t), outbox.Conditions{BurstSize: 7}
+	for otherCount, expected := range map[int]int{0: -1, 20: 3} {
+		f, conditions := newMergingFixture(t), outbox.Conditions{BurstSize: 3}
 		first := f.submit("")
-		f.takeBurst(conditions, 10)
+		for range 3 {
+			f.takeBurst(conditions, 10)
+		}
 		f.receive(first)
 		f.receiveForeignTips(otherCount)
 		if f.submit(""); f.takeBurst(conditions, 10) != expected {
