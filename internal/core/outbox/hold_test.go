@@ -75,3 +75,15 @@ func TestRestartDoesNotEndTheHoldOfANewBroadcast(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "short-outage-names-sender", violation)
 }
+
+func TestEpochWithoutHistoryCausesNoHold(t *testing.T) {
+	f := newMeteredFixture(t, 1000, 1000)
+	f.signEpoch(f.directory.header.WithoutHistory(f.getTime().Network))
+	f.restore(outbox.Snapshot{})
+	f.runUntil(f.round + 1)
+	sent := f.submit("")
+	f.runUntil(f.round + 2)
+	if f.HasDeferred() || len(f.attemptRounds[sent.ID()]) == 0 {
+		t.Error("the broadcast is held although the node restarted immediately after the epoch was signed")
+	}
+}
