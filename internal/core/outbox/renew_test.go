@@ -331,3 +331,16 @@ func TestBroadcastThatIsPooledAfterAGapFailsOnlyIfRunningDirectoriesIgnoreIt(t *
 	runDirectory(30)
 	f.assertState(waiting, outbox.StateFailed)
 }
+
+func TestBroadcastThatIsRenewedBeforeItsGapIsKnownFailsAfterTwoSeries(t *testing.T) {
+	f := newRenewingFixture(t)
+	waiting := f.submit("")
+	missed := f.signCheckpoint(waiting) // The desk has crashed between its cell and the next write.
+	outages["restart"](f, 8*roundsPerHour)
+	f.assertRenewed(f.runUntilSent(waiting)...)
+	f.restart()
+	f.directory.header.Floor, f.directory.header.FloorTime = missed.Listed.End, missed.Time
+	f.fetchCheckpoints(f.signReplication())
+	f.runUntil(f.round + 200)
+	f.assertState(waiting, outbox.StateFailed)
+}

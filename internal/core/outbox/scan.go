@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 
 	"treecast/internal/format/chain"
@@ -174,6 +175,9 @@ func (outbox *Outbox) recordGap(gap chain.Range) {
 		switch search := &pending.Search; {
 		case pending.isFinal() || search.Result == SearchListed || search.Position >= gap.End:
 		case gap.End <= head.Floor && head.FloorTime < pending.SubmittedAt:
+			if pending.Message.Form() == message.FormRenewed { // renewChannel advances SubmittedAt if Renewal.IsUnsent, which can be wrong.
+				search.Result = cmp.Or(search.Result, SearchGapBeforeSending)
+			}
 		case pending.Renewal.IsUnsent:
 			search.Result = SearchGapBeforeSending
 		default:
