@@ -103,6 +103,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An empty `--idempotency-key` turned idempotency off](empty-key-duplicates-send.md)
 - [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
+- [An epoch without history holds tips for up to an hour](epoch-without-history-holds-tips.md)
 - [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
 - [Relays that lost `data_dir` returned to their first roster and formed a second network](erased-relays-fork-network.md)
 - [Wrong exclusions stopped a network of six relays](exclusions-stop-small-network.md)
@@ -326,6 +327,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A successor's last bursts were futile without its failed predecessor](removed-successor-gets-no-resend.md)
 - [A sender with a longer retention accepted a tip that the network had removed](removed-tip-is-accepted.md)
 - [`invite --renew` cancelled completed joins](renew-cancels-join.md)
+- [A tip that is renewed before its gap is known stays pending](renewal-before-gap-stays-pending.md)
 - [A renewed tip hid its undelivered predecessor](renewal-hides-failed-predecessor.md)
 - [An honest desk renewed a tip for an earlier hour, and nodes delivered it twice](renewal-lowers-hour-and-duplicates-tip.md)
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
