@@ -103,7 +103,6 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An empty `--idempotency-key` turned idempotency off](empty-key-duplicates-send.md)
 - [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
-- [An epoch without history holds tips for up to an hour](epoch-without-history-holds-tips.md)
 - [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
 - [Relays that lost `data_dir` returned to their first roster and formed a second network](erased-relays-fork-network.md)
 - [Wrong exclusions stopped a network of six relays](exclusions-stop-small-network.md)
