@@ -216,6 +216,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An epoch that arrived after the history voided accepted tips without a gap](late-epoch-voids-accepted-tips.md)
 - [Feeds that resumed late kept the network rationed](late-feeds-keep-network-strict.md)
 - [A late second use of a login link revoked nothing](late-second-use-keeps-login.md)
+- [An accepted tip is late after rolled-back directories fork the chain](late-tip-after-fork.md)
 - [A late tip expired during an absence, without a gap](late-tip-expires-without-gap.md)
 - [Each lookup postponed the erasure of earlier acceptances](later-lookup-postpones-erasure.md)
 - [A list in capital letters invited revoked desks again](letter-case-reinvites-revoked-desk.md)

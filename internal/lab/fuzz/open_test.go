@@ -11,6 +11,7 @@ import (
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
+		"late-tip-after-fork.toml":            "late-tip-after-fork",
 		"split-bitmaps-fail-queued-tips.toml": "split-bitmaps-fail-queued-tips",
 	} {
 		t.Run(fileName, func(t *testing.T) {
