@@ -104,6 +104,41 @@ and 40 were otherwise refused. Delivery to 99% took 4.9 s at the median and 19.7
 Checkpoints arrived 1.8 s before their effect at the median, and 1.4% of the acceptances had under the required 250 ms, three quarters of them within 20 s. About 100 channels with one late checkpoint
 would explain the slower machine's refusals, but that was not observed. A [jitter](channel-account.md#late-checkpoints) has since cut the charge to 0.08 bits.
 
+### With the tree of eleven layers
+
+The same command ran at 89cc88c, which also has the shared syncs, the jitter, the channel account and pushes. Both runners were built with one more field, the error's text in each refusal event.
+Channels have 9 tips at 67a7658 and 15 at 89cc88c, whose clients continue in a new channel when one ends early. A run took 249 s and 305 to 312 s, so the workloads differ again.
+
+| Commit | Run | Submitted | Accepted | Pending or unanswered | Busy: starting | Busy: no token | Channel exhausted | Refused | Retried | Channels that ended early |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 67a7658 | 1 | 5,112 | 4,903 | 113 | 86 | 0 | 10 | 1.9% | 361 | Not reported |
+| | 2 | 5,117 | 4,923 | 110 | 81 | 0 | 3 | 1.6% | 355 | |
+| | 3 | 5,115 | 4,920 | 109 | 79 | 0 | 7 | 1.7% | 405 | |
+| 89cc88c | 1 | 5,178 | 4,984 | 52 | 67 | 15 | 60 | **2.7%** | 523 | 290 |
+| | 2 | 5,181 | 5,030 | 58 | 51 | 2 | 40 | 1.8% | 201 | 258 |
+| | 3 | 5,179 | 4,994 | 82 | 71 | 7 | 25 | 2.0% | 353 | 265 |
+
+| Commit | Run | Submit to 99%: p50 | p99 | Maximum | Acceptance: p50 | p99 | Maximum | Ingress per payload byte | CPU per delivery | Largest PSS | Wait for the host's CPUs |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 67a7658 | 1 | 8.2 s | 19.4 s | 32.0 s | 17.3 s | 40.6 s | 83.5 s | 3.22 | 585 µs | 31.3 MiB | 25 s |
+| | 2 | 7.7 s | 18.8 s | 29.7 s | 16.7 s | 40.0 s | 71.9 s | 3.21 | 556 µs | 29.9 MiB | 5 s |
+| | 3 | 8.0 s | 19.4 s | 33.8 s | 17.5 s | 40.4 s | 73.7 s | 3.39 | 611 µs | 31.5 MiB | 14 s |
+| 89cc88c | 1 | 9.0 s | **42.7 s** | 62.2 s | 14.5 s | **54.6 s** | 71.7 s | 3.96 | 781 µs | 40.5 MiB | 113 s |
+| | 2 | 5.7 s | **25.5 s** | 44.5 s | 11.5 s | 31.1 s | 47.4 s | 3.80 | 713 µs | 36.3 MiB | 12 s |
+| | 3 | 8.7 s | **47.5 s** | 64.6 s | 17.3 s | **63.8 s** | 81.3 s | 3.93 | 790 µs | 45.7 MiB | 6 s |
+
+No run had a violation, a gap or a failed tip, and the estimators named at most 0.3% of all senders. Every verdict is inconclusive, because over 1% were refused.
+At 89cc88c, no channel had more than 7 tips, so P4 was not decided for longer ones either.
+
+Every refusal came from a desk that had been down earlier in the run:
+
+- **Starting.** The desk had not agreed on the time, reached a majority, caught up or checked its channels. The same number of busy answers came within 20 s of a return, most of them within 5 s.
+  They alone are 1.0 to 1.4% of the submissions at 89cc88c, and the runner does not repeat them.
+- **No token.** The network required tokens in every run of 89cc88c, although nobody flooded. The same number of busy answers came 45 s or more after a return. What began the rationing was not recorded.
+- **Channel exhausted.** All but 2 of the 125 errors at 89cc88c named the anonymity budget.
+
+**The longer p99 is open.** The runs of 89cc88c used 22 to 23 of the 32 cores on average, against 20. A saturated machine, followed by rationing, would explain it, but neither the CPU's peaks nor the waits for tokens were measured.
+
 ## Memory and leaks
 
 One run of `bench/compare --quick` at 93dd515, on a busy machine with 80 nodes and 205 tips/s, had a largest PSS of 72 MiB, and 76 MiB with channels. The benchmark does not say which node that was. A directory keeps its raft log in memory, and compacted it only after the inbox's periodic save, every 25 s.
