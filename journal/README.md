@@ -30,6 +30,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [The adversary's log, estimators and behaviors](adversary.md)
 - [Colluders that flood batches](batch-flooding.md)
 - [Busy desks, feeds, channel ends and outages](busy-desks.md)
+- [One account per channel, and the tree that pays for it](channel-account.md)
 - [Windows: hiding first-hop drops from the leaves](channel-windows.md)
 - [The channel between a client and its node](client-channel.md)
 - [Even relay duty, and skipping absent relays](duty-schedule.md)
@@ -37,7 +38,6 @@ The [bugs](bugs/README.md) have an index of their own.
 - [No signature on a channel's first message](first-message-signature.md)
 - [Forward-secure generators](forward-secure-generators.md)
 - [The tail of the latency on real processes](latency-tail.md)
-- [One account per channel, and the tree that pays for it](channel-account.md)
 - [The leak budget and the channel limit](leak-budget.md)
 - [Which single tips need a window, and who gets the next tree](linkable-tips.md)
 - [Merging, delaying, or both](merging-or-delaying.md)
@@ -55,7 +55,6 @@ The [bugs](bugs/README.md) have an index of their own.
 ## The monitor
 
 - [A directory that times its bitmaps](bitmap-timing.md)
-- [Excluding relays by their disputes](disputes.md)
 - [The monitor's failover](monitor-failover.md)
 - [The monitor under the merging tree](monitor-load.md)
 - [Deep trees, and a monitor that removes droppers](relay-monitor.md)
@@ -71,9 +70,10 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Gossip's overhead and latency](gossip-overhead.md)
 - [Pushing a message while it is rare](gossip-push.md)
 - [Gossip as acknowledged streams of each node's log](gossip-streams.md)
+- [Which of gossip's thresholds are needed beside checkpoints](gossip-thresholds.md)
+- [GossipSub's cheapest settings](gossipsub-settings.md)
 - [Bounding one member's flood without learning who sends](member-floods.md)
 - [The CPU cost of a delivery](node-cost.md)
-- [GossipSub's cheapest settings](gossipsub-settings.md)
 - [Surviving a flash crowd without slowing a normal day](overload-control.md)
 - [50,000 nodes on real machines](real-machine-scale.md)
 
@@ -89,6 +89,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Replies, corrections and retractions](replies-and-amendments.md)
 - [Restoring the operator's backup](restoring-a-backup.md)
 - [Roster updates](roster-updates.md)
+- [The search index](search-index.md)
 - [What a sender is told](submission-answers.md)
 - [The web inbox and the reading paths](web-inbox.md)
 - [Forwarding to a webhook](webhook-forwarding.md)
@@ -96,6 +97,8 @@ The [bugs](bugs/README.md) have an index of their own.
 ## Tests and reviews
 
 - [Fault tests of the checkpoints on real processes](checkpoint-fault-tests.md)
+- [Excluding relays by their disputes](disputes.md)
+- [One harness for real processes](one-test-harness.md)
 - [Open leads](open-leads.md)
 - [Five random schedules that failed at the second release](open-schedules.md)
 - [Random fault schedules](random-fault-schedules.md)
@@ -106,4 +109,3 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Review of the tests that the new trees changed](review-of-the-trees-tests.md)
 - [The simulator's engine](simulator-engine.md)
 - [A checker that says what it has not shown](stricter-checker.md)
-- [One harness for real processes](one-test-harness.md)

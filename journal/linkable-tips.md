@@ -26,8 +26,24 @@ No rule can tell a fake load from a real one, because tips are anonymous.
 - `max_burst_size` was 6. It is now the largest size whose arrivals name 2% in the closed form: 7, 10, 12 and 16 among 1,000, 2,000, 3,000 and 10,000 members.
 - The tree limit counts trees, and no longer depends on any estimate of their arrivals.
 
+## Results
+
+Each figure is the p99 of one simulated run with seed 1. The first four rows have the tree of ten layers and the earlier monitor. The share rule and the preemption were not measured apart.
+
+| Scenario | Change | Before | After |
+|---|---|---|---|
+| `peak`, 3,000 peers | The share rule, preemption and three trees | 14.2 s | 5.2 s |
+| `busy-desk` | Linked single tips share a window | Over 175 s | 41 s |
+| `newsrooms`, 3,000 peers | All of those | 64 to 79 s at 67a7658 | 58 s |
+| | Tree rates of 2 to 8 for its 19 busiest desks | 58 s | 11.4 s |
+| | Eleven layers, the channel account, skipped windows and the new monitor | 11.4 s | 18.2 s |
+| `host-loss`, 3,000 peers | A hop success of at most 0.97, for four trees | 8.0 s | 8.0 s |
+| | At most 0.94, for six trees | 8.0 s | 6.0 s |
+
+Six trees would about reach the target of `host-loss`. We kept three, because six double what passive colluders see of every tip, and what a flood can pass through the leaves.
+
 ## A higher tree limit under loss: built and removed
 
-Without a current bitmap, the limit rose in proportion as the estimated arrivals fell, up to 128 trees. The p99 of `no-directory` among 1,000 peers was 185 s with it
+Commit cd747e11 has it. Without a current bitmap, the limit rose in proportion as the estimated arrivals fell, up to 128 trees. The p99 of `no-directory` among 1,000 peers was 185 s with it
 and 183 s before, because bursts of 7 fill only 44% of the rounds. Colluders that hide arrivals obtained 11.0 trees per tip against a limit of 10,
 and 7.5 against 6 with a quarter behind NAT. Two tests caught that.

@@ -11,7 +11,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A 201 during a clean stop was never erased](acceptance-during-stop-not-erased.md)
 - [The backup that `rotate directory` asked for could not reach the network](advised-backup-cannot-connect.md)
 - [Eight colluding neighbors could fake the spread of a tip](all-neighbors-collude.md)
-- [The leak budget can undercount answers and amendments](amendments-go-uncharged.md)
+- [The leak budget undercounted answers and amendments](amendments-go-uncharged.md)
 - [One neighbor could make a node strict without any message](announcements-cause-strict-mode.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
 - [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
@@ -50,6 +50,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`check` ignored a host's records after a missing file](check-ignores-missing-start.md)
 - [Overlapping outside faults gave a false violation](check-overlapping-faults.md)
 - [Four excuses of the checker hid violations](checker-excuses-hide-violations.md)
+- [The checker excused the fork that a wrong quorum allows](checker-excuses-wrong-quorum.md)
 - [Thirty messages a second made all nodes refuse tips](chosen-ids-fake-overload.md)
 - [The Go client could not use a proxy that closes each connection](client-refuses-closing-proxy.md)
 - [After a backward step of the clock, a stamped repeat was denied or sent twice](clock-step-defeats-stamp.md)
@@ -149,7 +150,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
 - [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
 - [A node that missed heights missed a fork](fork-across-missing-heights.md)
-- [A flood of frames takes memory and slows readers](frame-flood-grows-memory.md)
+- [A flood of frames took memory](frame-flood-grows-memory.md)
 - [Framed relays stayed excluded from a small network](framed-relays-stay-excluded.md)
 - [A damaged free list made a successful command erase desks](free-list-destroys-records.md)
 - [A fresh, delivered tip was reported as failed](fresh-tip-fails-after-restart.md)
@@ -159,6 +160,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The documented Go package could not be used](go-package-cannot-be-fetched.md)
 - [A wrong date at half of the running relays expired all pending tips](half-of-clocks-expire-tips.md)
 - [Losing exactly half of the logs gave no gap and a long stall](half-of-logs-lost-without-gap.md)
+- [A leader whose disk hung paused acceptance for 6 s](hanging-leader-pauses-acceptance.md)
 - [While syncs hung, one login blocked every page of the inbox](hanging-login-blocks-inbox.md)
 - [A hanging write of the outbox raised no warning](hanging-outbox-raises-no-warning.md)
 - [A desk whose disk hung was ready without a warning](hanging-sync-raises-no-warning.md)
@@ -208,11 +210,11 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A damaged key file kept retention from freeing a full disk](key-repair-blocks-retention.md)
 - [A new network never became ready if most desks started just after its first roster](large-first-batch-stalls-network.md)
 - [A minority of nearly half whose TCP links were reset accepted tips](large-tcp-minority-loses-tips.md)
-- [A late acceptance awaits a fresh checkpoint](late-acceptance-awaits-a-fresh-head.md)
+- [A late acceptance awaited a fresh checkpoint](late-acceptance-awaits-a-fresh-head.md)
 - [A minority reports an acceptance long after the cut](late-acceptance-in-a-minority.md)
 - [Colluders could test a suspect by delaying its acceptance](late-acceptance-tests-suspect.md)
 - [Undo restored a sent tip after a late confirmation](late-confirmation-keeps-undo-history.md)
-- [Accepted tips arrive late after all clocks have stepped back](late-delivery-after-a-step-back.md)
+- [Accepted tips arrived late after all clocks had stepped back](late-delivery-after-a-step-back.md)
 - [An epoch that arrived after the history voided accepted tips without a gap](late-epoch-voids-accepted-tips.md)
 - [Feeds that resumed late kept the network rationed](late-feeds-keep-network-strict.md)
 - [A late second use of a login link revoked nothing](late-second-use-keeps-login.md)
