@@ -194,6 +194,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
 - [`operator init` replaced an existing operator key](init-overwrites-operator-key.md)
 - [Keys of inline faults were not validated](inline-fault-keys-are-ignored.md)
+- [Two schedules of a feed fail in some runs](intermittent-feed-failures.md)
 - [An outage during a catch-up buried the tips from that outage](interrupted-catch-up-buries-tips.md)
 - [An interrupted `tail` could leave half a line](interrupted-tail-cuts-line.md)
 - [Invented keys used up a node's reads and its rate for recoveries](invented-keys-slow-recovery.md)
@@ -488,6 +489,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
 - [The steps after a break-in revived replaced keys](undo-revives-replaced-key.md)
+- [Four random schedules break a promise](unexplained-schedules.md)
 - [A key file that was lost as a whole blocked or repeated tips](unopenable-key-file-prevents-start.md)
 - [A watermark that one start could not open hid the loss of the log](unopenable-watermark-hides-erasure.md)
 - [After an import that printed nothing, the repeat marked every desk `new=no`](unprinted-import-marks-desks-old.md)

@@ -86,7 +86,7 @@ var senderOutages = []Scenario{
 		time.Sleep(40 * second)
 		sender.StopInjection()
 		network.WaitUntilAccepted(100*second, tips...)
-	}},
+	}, KnownBug: "intermittent-feed-failures", KnownFailure: "250 of 250 tips are not settled", IsIntermittent: true},
 	{Name: "UnsentFeedAndReadErrorsAndRestart", Spec: Spec{Relays: 10}, Run: func(network *Network, nodes Group) {
 		sender := nodes[3]
 		nodes[0].Broadcast(single)
@@ -153,7 +153,7 @@ var senderOutages = []Scenario{
 		network.Heal()
 		nodes[9].WaitUntilReady(minute)
 		network.WaitUntilAccepted(90*second, nodes[9].Store(feed))
-	}},
+	}, KnownBug: "intermittent-feed-failures", KnownFailure: "node 9 has not stored a tip: channel_exhausted", IsIntermittent: true},
 	{Name: "EndedFeedAndRestart", Spec: Spec{Relays: 10}, Run: func(network *Network, nodes Group) {
 		sender, last := nodes[3], feed
 		last.IsLast = true

@@ -32,6 +32,8 @@ type Scenario struct {
 	IsLong bool
 	// KnownBug names the entry in journal/bugs for which the scenario is expected to fail, with KnownFailure in its output.
 	KnownBug, KnownFailure string
+	// IsIntermittent: KnownBug shows only in some runs, so a pass is no sign of a fix.
+	IsIntermittent bool
 	// Run gets a ready network. Network.CheckPromises follows it.
 	Run func(network *Network, nodes Group)
 }
@@ -66,6 +68,7 @@ func (scenario Scenario) runTest(t *testing.T) {
 	output, err := command.CombinedOutput()
 	t.Logf("%s", regexp.MustCompile(`(?m)^(=== |--- |PASS|FAIL).*\n`).ReplaceAll(output, nil))
 	switch {
+	case err == nil && scenario.IsIntermittent:
 	case scenario.KnownBug != "" && (err == nil || bytes.Contains(output, []byte(scenario.KnownFailure))):
 		knownbug.ExpectFailure(t, scenario.KnownBug, err)
 	case err != nil:

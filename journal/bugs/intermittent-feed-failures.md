@@ -1,0 +1,10 @@
+# Two schedules of a feed fail in some runs
+
+**Open, and not analyzed.** Both passed in two runs of CI, and failed in a third, on a loaded machine.
+
+| Scenario of `TestStoredTipIsAccepted` | Failure |
+|---|---|
+| `UnsentFeedAndReadErrors` | 100 s after its read errors had ended, the sender still had 250 pending tips in its pool, and no other node had any |
+| `RunningFeedCutOffBeyondHistory` | A tip of the feed failed, which ended the feed. The scenario permits some such failures, and yet requires the feed to continue, so the test may be wrong |
+
+Both still run with their limits. CI logs exactly these two failures as expected, and fails on any other.
