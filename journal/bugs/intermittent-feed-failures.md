@@ -1,6 +1,6 @@
 # Two schedules of a feed fail in some runs
 
-**Open, and not analyzed.** Both passed in two runs of CI, and failed in a third, on a loaded machine.
+**Open, and not analyzed.** Both passed in two runs of CI, and failed in a third. In six concurrent runs of only these two, they failed twice, always together, so load is not the cause.
 
 | Scenario of `TestStoredTipIsAccepted` | Failure |
 |---|---|
