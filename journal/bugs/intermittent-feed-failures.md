@@ -8,3 +8,4 @@
 | `RunningFeedCutOffBeyondHistory` | A tip of the feed failed, which ended the feed. The scenario permits some such failures, and yet requires the feed to continue, so the test may be wrong |
 
 Both still run with their limits. CI logs exactly these two failures as expected, and fails on any other.
+A review rejected the first form of that, which would also have passed lost tips and further failures. All 250 tips must now be pending, and the failure must be the only one.

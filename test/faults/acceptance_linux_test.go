@@ -86,7 +86,7 @@ var senderOutages = []Scenario{
 		time.Sleep(40 * second)
 		sender.StopInjection()
 		network.WaitUntilAccepted(100*second, tips...)
-	}, KnownBug: "intermittent-feed-failures", KnownFailure: "250 of 250 tips are not settled", IsIntermittent: true},
+	}, KnownBug: "intermittent-feed-failures", KnownFailure: "(?s)250 of 250 tips are not settled.*node 5 has ready=true, 250 pending tips", IsIntermittent: true},
 	{Name: "UnsentFeedAndReadErrorsAndRestart", Spec: Spec{Relays: 10}, Run: func(network *Network, nodes Group) {
 		sender := nodes[3]
 		nodes[0].Broadcast(single)

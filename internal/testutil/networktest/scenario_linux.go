@@ -30,7 +30,7 @@ type Scenario struct {
 	Spec Spec
 	// IsLong: the scenario runs only with the flag -long.
 	IsLong bool
-	// KnownBug names the entry in journal/bugs for which the scenario is expected to fail, with KnownFailure in its output.
+	// KnownBug names the entry in journal/bugs for which the scenario is expected to fail, with output that matches the pattern KnownFailure.
 	KnownBug, KnownFailure string
 	// IsIntermittent: KnownBug shows only in some runs, so a pass is no sign of a fix.
 	IsIntermittent bool
@@ -46,6 +46,12 @@ func RunScenarios(t *testing.T, scenarios []Scenario) {
 		running.Go(func() { t.Run(scenario.Name, scenario.runTest) })
 	}
 	running.Wait()
+}
+
+// isKnownFailure requires that output has only one message beside the nodes' statuses.
+func (scenario Scenario) isKnownFailure(output []byte) bool {
+	messageCount := len(regexp.MustCompile(`(?m)^\s+\w+\.go:\d+: `).FindAll(output, -1)) - bytes.Count(output, []byte(" has ready="))
+	return messageCount == 1 && regexp.MustCompile(scenario.KnownFailure).Match(output)
 }
 
 func (scenario Scenario) runTest(t *testing.T) {
@@ -69,7 +75,7 @@ func (scenario Scenario) runTest(t *testing.T) {
 	t.Logf("%s", regexp.MustCompile(`(?m)^(=== |--- |PASS|FAIL).*\n`).ReplaceAll(output, nil))
 	switch {
 	case err == nil && scenario.IsIntermittent:
-	case scenario.KnownBug != "" && (err == nil || bytes.Contains(output, []byte(scenario.KnownFailure))):
+	case scenario.KnownBug != "" && (err == nil || scenario.isKnownFailure(output)):
 		knownbug.ExpectFailure(t, scenario.KnownBug, err)
 	case err != nil:
 		t.Fatal(err)
