@@ -104,6 +104,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An empty `--idempotency-key` turned idempotency off](empty-key-duplicates-send.md)
 - [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
+- [An epoch below the nodes' floor reordered a channel and left tips pending](epoch-below-the-floor.md)
 - [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
 - [Relays that lost `data_dir` returned to their first roster and formed a second network](erased-relays-fork-network.md)
 - [Wrong exclusions stopped a network of six relays](exclusions-stop-small-network.md)
@@ -155,6 +156,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A damaged free list made a successful command erase desks](free-list-destroys-records.md)
 - [A fresh, delivered tip was reported as failed](fresh-tip-fails-after-restart.md)
 - [Tips that had waited for a full disk were removed before anyone could read them](full-disk-backlog-expires-unread.md)
+- [A full disk delayed an acceptance until the history had passed the tip](full-disk-delays-acceptance-past-history.md)
 - [On a nearly full disk, an accepted tip stayed in the outbox](full-disk-keeps-accepted-tip.md)
 - [A desk blamed its firewall for the relays' full disks](full-disks-reported-as-udp-blocked.md)
 - [The documented Go package could not be used](go-package-cannot-be-fetched.md)
@@ -489,7 +491,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
 - [The steps after a break-in revived replaced keys](undo-revives-replaced-key.md)
-- [Four random schedules break a promise](unexplained-schedules.md)
+- [A random schedule breaks a promise](unexplained-schedules.md)
 - [A key file that was lost as a whole blocked or repeated tips](unopenable-key-file-prevents-start.md)
 - [A watermark that one start could not open hid the loss of the log](unopenable-watermark-hides-erasure.md)
 - [After an import that printed nothing, the repeat marked every desk `new=no`](unprinted-import-marks-desks-old.md)

@@ -216,6 +216,23 @@ func TestMessageThatARebuiltIndexListsAgainStaysBehindItsChannelGap(t *testing.T
 	}
 }
 
+func TestMessageThatAnEpochFromTheStartListsAgainStaysBehindItsChannelGap(t *testing.T) {
+	d := newDesk(t)
+	channel := d.newChannel().SignMany(hour, 3)
+	d.listBelowFloor(channel[:2]...)
+	d.list(channel[2])
+	d.add(channel[2])
+	d.run(10 * time.Second)
+
+	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+	d.list(channel...)
+	d.add(channel...)
+	d.run(time.Second)
+	if d.assertLog(nil, nil, channel[2]); d.CountMissing() != 0 {
+		t.Errorf("%d messages are missing; expected 0", d.CountMissing())
+	}
+}
+
 func TestKeysAreForgottenOneRenewalSpanAfterTheChainHasClosedTheirHour(t *testing.T) {
 	d := newDesk(t)
 	d.signer.Next.FirstOpenHour = hour + d.GetRenewalSpan()

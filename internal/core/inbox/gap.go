@@ -108,10 +108,10 @@ func (inbox *Inbox) hasOpenGapHours() bool {
 	return inbox.barHour > head.FirstOpenHour && (head.IndexStart > 0 || inbox.barHour > message.GetHour(head.ReplicatedTime))
 }
 
-// isBehindOpenGap recognizes a skipped message that has a second position, because the directories have lost the index of its first.
+// isBehindOpenGap recognizes a skipped message that has a second position, because its first is void or missing from the directories' index.
 func (inbox *Inbox) isBehindOpenGap(candidate *message.Message) bool {
-	return inbox.Chain.Head().IndexStart > 0 && candidate.Hour() < inbox.barHour &&
-		slices.ContainsFunc(inbox.openGaps, func(gap Gap) bool { return candidate.Sequence() <= gap.Sequence && candidate.Tag() == gap.Tag })
+	tag, sequence := candidate.Tag(), candidate.Sequence()
+	return candidate.Hour() < inbox.barHour && slices.ContainsFunc(inbox.openGaps, func(gap Gap) bool { return sequence <= gap.Sequence && tag == gap.Tag })
 }
 
 func (inbox *Inbox) appendGap(gap Gap) {

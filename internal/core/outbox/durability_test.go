@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 )
 
@@ -33,10 +34,51 @@ func TestAcceptanceIsReportedOnlyOnceItIsStored(t *testing.T) {
 	if receipts, repeated := f.TakeReceipts(), f.stage(submission); len(receipts) != 0 || repeated.State != outbox.StatePending || f.CountPending() != 1 {
 		t.Fatalf("the failed writes reported %+v, and a repeat gave %+v", receipts, repeated)
 	}
+	f.publishCheckpoint()
 	f.runUntil(340)
 	if f.assertState(sent, outbox.StateAccepted); f.finalRounds[sent.ID()] == 0 {
 		t.Error("the acceptance was not reported")
 	}
+}
+
+func TestFailedWriteUndoesAnAcceptance(t *testing.T) {
+	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateFailed} {
+		f := newFixture(t)
+		sent := f.submit("")
+		f.runUntil(burstSize)
+		f.receive(sent)
+		f.confirmSpread()
+		for ; f.round < 100; f.round++ {
+			if f.round == 50 && expected == outbox.StateFailed {
+				f.skipHistory()
+			}
+			f.publishCheckpoint()
+			f.Tick(f.getTime())
+			f.failWrite()
+		}
+		f.assertState(sent, outbox.StatePending)
+		f.runUntil(104)
+		f.assertState(sent, expected)
+		f.assertAttempts(sent, 1, 2)
+	}
+}
+
+// The nodes have delivered the message and dropped its early key, so none pools a repeat.
+func TestBroadcastWhoseListingAnEpochVoidsBelowTheFloorFails(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.receive(sent)
+	f.confirmSpread()
+	f.directory.header.ReplicatedTime = f.getTime().Network
+	f.skipHistory()
+	f.signEpoch(chain.Header{})
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	for f.round < 600 {
+		f.publishCheckpoint()
+		f.runUntil(f.round + 1)
+	}
+	f.assertState(sent, outbox.StateFailed)
 }
 
 func TestClosureErasesTheTagOfFinalBroadcastsAndKeepsTheirKeys(t *testing.T) {

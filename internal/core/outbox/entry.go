@@ -38,6 +38,8 @@ type entry struct {
 	isLinkable bool
 	// isOutcomeUnstored: the entry is final, but would be pending after a restart.
 	isOutcomeUnstored bool
+	// beforeAcceptance is the entry as it was before an acceptance that is not stored yet, or nil.
+	beforeAcceptance *entry
 	// closureID is that of the closure of its channel in this process, or 0.
 	closureID ClosureID
 	// forgetAt is when a final entry is erased.

@@ -74,7 +74,21 @@ func (outbox *Outbox) acceptBroadcast(now clock.Network, accepted *entry) {
 		return
 	}
 	outbox.updateRemaining(&accepted.Receipt)
+	pending := *accepted
+	accepted.beforeAcceptance = &pending
 	outbox.finishBroadcast(accepted, StateAccepted)
+}
+
+// undoAcceptances follows a failed write. The disk may recover only after the floor has passed those
+// broadcasts, so each write that can lead to a report needs a decision against a current head.
+func (outbox *Outbox) undoAcceptances() {
+	for _, undone := range outbox.entries {
+		if pending := undone.beforeAcceptance; pending != nil {
+			undone.Record, undone.transmission, undone.isOutcomeUnstored, undone.beforeAcceptance = pending.Record, pending.transmission, false, nil
+			timer := &undone.acceptance
+			undone.phase, timer.checkAt, timer.isDue, timer.isLate = phaseReturned, timer.checkAt.Add(follower.EffectDelay), false, true
+		}
+	}
 }
 
 // failIfUnlistable fails pending, and reports that, if this node will never see a listing of it.
@@ -85,8 +99,10 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && (pending.wasPredecessorFinal || pending.repeatCount >= maxRepeatCount) &&
 		head.Height > cmp.Or(pending.orphanedHeight, rejected.height)+chain.OrphanLifetime
 	isExhausted := pending.phase == phaseDropped && pending.repeatCount >= maxRepeatCount && predecessor == nil && rejected.reason == 0
+	// No node pools a message again whose listing an epoch has voided below the floor.
+	mayBeLost := outbox.Inbox.GetLoss().ReplicatedTime > pending.SubmittedAt
 	switch {
-	case result == SearchGapAfterSending, result == SearchGapBeforeSending && (pending.recoveredSeriesCount >= gapSeriesCount || isExhausted):
+	case result == SearchGapAfterSending, result == SearchGapBeforeSending && (pending.recoveredSeriesCount >= gapSeriesCount || isExhausted), isExhausted && mayBeLost:
 		outbox.failInGap(pending)
 	case rejected.reason == chain.ReasonSequenceTaken:
 		outbox.handleFork(pending.Receipt.Tag, pending.Receipt.Sequence)

@@ -109,6 +109,7 @@ func (outbox *Outbox) voidPositions(validEnd chain.Position) {
 	s.scanned.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})
 	s.channelsScannedEnd = min(s.channelsScannedEnd, validEnd)
 	for _, pending := range outbox.entries {
+		pending = cmp.Or(pending.beforeAcceptance, pending)
 		pending.acceptance, pending.rejection, pending.orphanedHeight = acceptanceTimer{}, rejection{}, 0
 		if search := &pending.Search; search.Position >= validEnd {
 			if search.Position = validEnd; search.Result == SearchListed {

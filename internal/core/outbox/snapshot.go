@@ -120,7 +120,7 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
 		for _, stored := range w.outstandingFinal {
-			stored.isOutcomeUnstored = false
+			stored.isOutcomeUnstored, stored.beforeAcceptance = false, nil
 			stored.forgetAt = now.Add(getReceiptLifetime(stored.Receipt.State))
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
@@ -137,6 +137,7 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 		// A write without new records may use the disk's reserve, so refusals must not postpone it.
 		if w.isDirty = true; len(w.outstandingStoring) == 0 {
 			w.retryAt = now.Add(writeRetryDelay)
+			outbox.undoAcceptances()
 		}
 		w.outstandingClosures, w.closures = append(w.outstandingClosures, w.closures...), nil
 	}

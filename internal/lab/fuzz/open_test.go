@@ -11,9 +11,6 @@ import (
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
-		"missed-tips-after-full-disks.toml":          "unexplained-schedules",
-		"missed-tips-after-host-losses.toml":         "unexplained-schedules",
-		"reordering-after-a-rollback-of-all.toml":    "unexplained-schedules",
 		"no-checkpoints-after-two-replacements.toml": "unexplained-schedules",
 		"late-acceptance-in-a-minority.toml":         "late-acceptance-in-a-minority",
 		"late-tip-after-fork.toml":                   "late-tip-after-fork",
