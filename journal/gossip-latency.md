@@ -48,6 +48,21 @@ A design that must hide the honest leaves needs a random delay at the release.
 Checking the links every 25 ms instead of 50 gained 8 ms for 3% more frames. A hop count that makes the first hops eager would help most
 in a large network, but it tells every neighbor who the leaves are, so I did not build it.
 
+## Directories as neighbors
+
+On loopback, `treecast-lab cost` took 2 to 3 s from a release to 99% at p99, and 2% of all requests timed out. My first guesses were the machine's load and the limit on a neighbor's share. A higher priority
+and a build without that limit changed neither figure, but an upload of 1,000 Mbit/s did. A directory polls every 5 ms and announces with each checkpoint, so it offered most tips first, and then served them at half of its uplink.
+
+Each row is one run of 25 s, side by side with the others, on a busy machine with the data on a tmpfs.
+
+| Build | 32 nodes: p50, p99 | Timeouts | 48 nodes, of which 20% withhold and 10% are offline | Timeouts |
+|---|---|---|---|---|
+| Before | 0.88, 2.05 s | 3,438 | 0.94, 2.70 s | 3,800 |
+| **At most 2 open requests to a directory** | 0.50, 0.70 s | 0 | 0.54, 0.78 s | 18 |
+| That, and the requester also counts its share, and stops at it | 0.50, 0.72 s | 0 | 0.56, 0.81 s | 10 |
+
+The last was not kept. Announcing every 100 ms instead of 400 had hidden half of the problem, for 7% more CPU time.
+
 ## Idle traffic
 
 | Ingress of an idle node among 2,000, without cells | kbit/s |

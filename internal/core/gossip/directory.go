@@ -3,6 +3,7 @@ package gossip
 import (
 	"slices"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -22,6 +23,17 @@ func (gossip *Gossip) getBodyCost(body *message.Message) int {
 		return 2 * len(body.Bytes())
 	}
 	return len(body.Bytes())
+}
+
+// directoryWindow bounds the open requests to a directory, so that those of all its neighbors take less than a request
+// timeout of that half. It is otherwise asked the most, because it polls and announces the most often.
+const directoryWindow = 2
+
+// isSparedDirectory reports whether peer is a directory, in a network where most neighbors are none.
+func (gossip *Gossip) isSparedDirectory(peer roster.Index) bool {
+	epoch := gossip.Inbox.Chain.Epoch()
+	return epoch != nil && gossip.Roster.RelayCount() >= 2*outboundLinkTarget &&
+		slices.ContainsFunc(epoch.GetTerm().Directories, func(appointed chain.Directory) bool { return appointed.Member == peer })
 }
 
 func (gossip *Gossip) isDirectoryPeer(peer roster.Index) bool {

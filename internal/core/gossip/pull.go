@@ -103,6 +103,9 @@ func (gossip *Gossip) pullFromAll(now clock.Local) {
 // getRequestWindow limits a link's window so that all links together have no more requests open
 // than the downlink has recently carried in requestHorizon.
 func (gossip *Gossip) getRequestWindow(neighbor *link) int {
+	if gossip.isSparedDirectory(neighbor.peer) {
+		return min(neighbor.puller.window, directoryWindow)
+	}
 	freeCount, minWindow := minRequestBudget+int(gossip.recentBodyCount), initialInboundWindow
 	if gossip.isBacklogged && gossip.recentBodyCount < slowBodyCount {
 		freeCount, minWindow = slowRequestBudget+int(gossip.recentBodyCount/2), 1
