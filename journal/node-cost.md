@@ -163,6 +163,19 @@ An idle EPYC machine was no cheaper: in alternating runs of 22 s with 48 nodes, 
 - **A wrong guess** was that allocations, lookups and syncs held most of the gap. Allocation and garbage collection are a tenth of the profile, lookups 3% and syncs 4%.
 - **So few nodes overstate two costs:** each answers about 40 probes of the directories a second, an estimated 4%, and has a duty five times a second.
 
+## Fourth pass
+
+The method is that of the third, with runs of 25 s on a tmpfs.
+
+| Change | µs per delivery | Idle, of a core | Allocations per second, idle |
+|---|---|---|---|
+| Headers under plain ECIES, with voi's key generation, in place of circl's HPKE | 113.0 to 106.1 | 1.012 to 0.866% | 5,209 to 1,273 |
+
+The second pass had reverted a like change for its gain of 2%. The tree has since grown to 15 seals. This one has no key schedule of its own: it hashes the secret and both public keys once, as the one-step derivation of
+NIST SP 800-56C does, and is tested against OpenSSL's primitives.
+
+Sealing cover only to its depth would save an estimated 7% under load and 17% when idle. It was not built, because a node's CPU time would then show which of its trees can carry a tip.
+
 ## What remains
 
 `docs/performance.md` has the roofline of about 36 µs. Outside the onion no function has over 5% of the profile. The onion is 18% of a loaded node and 45% of an idle one, and

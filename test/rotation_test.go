@@ -95,7 +95,7 @@ func countOpenedCells(t *testing.T, seized devnet.Node, members *roster.Roster, 
 		if keys.OnionPrivate(candidate).Public() != listed {
 			continue // no other key opens a header
 		}
-		codec := onion.NewCodec(members, onion.NewHPKECipher(members, candidate))
+		codec := onion.NewCodec(members, onion.NewHeaderCipher(members, candidate))
 		return len(slices.DeleteFunc(slices.Clone(cells), func(cell *wire.Cell) bool {
 			_, err := codec.Peel(cell)
 			return err != nil

@@ -21,7 +21,7 @@ func TestUnconfirmedStepActivatesNoRosterEarly(t *testing.T) {
 		header.ActivationRound = schedule.New(first).GetRound(clock.Network(core.now.Add(step / 2)))
 		return members
 	})
-	if err := core.HandleRoster(core.now, next, onion.NewHPKECipher(next, core.network.Keys[0].Onion)); err != nil {
+	if err := core.HandleRoster(core.now, next, onion.NewHeaderCipher(next, core.network.Keys[0].Onion)); err != nil {
 		t.Fatal(err)
 	}
 	// A third of the replies confirm the wrong step.
@@ -51,7 +51,7 @@ func TestActivationByTheLocalClockIsConfirmedOrUndonePromptly(t *testing.T) {
 			header.ActivationRound = schedule.NewTimetable(header.Parameters).GetRound(clock.Network(core.now))
 			return members
 		})
-		if err := core.HandleRoster(core.now, next, onion.NewHPKECipher(next, core.network.Keys[0].Onion)); err != nil {
+		if err := core.HandleRoster(core.now, next, onion.NewHeaderCipher(next, core.network.Keys[0].Onion)); err != nil {
 			t.Fatal(err)
 		}
 		for end := core.now.Add(7 * time.Second); core.now < end; core.now = core.now.Add(100 * time.Millisecond) {

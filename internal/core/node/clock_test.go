@@ -36,7 +36,7 @@ func newProbingNode(t *testing.T) *probingNode {
 	})
 	log, now := memorylog.New(1), clock.Local(trueHour.Start())
 	return &probingNode{t: t, network: network, log: log, now: now, Node: node.New(node.Config{
-		Roster: network.Roster, HeaderCipher: onion.NewHPKECipher(network.Roster, network.Keys[0].Onion), Log: log, UploadMbitPerSecond: 100,
+		Roster: network.Roster, HeaderCipher: onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion), Log: log, UploadMbitPerSecond: 100,
 	}, now)}
 }
 
@@ -82,7 +82,7 @@ func TestOnlyASettledTimeBeforeTheRosterCausesARestart(t *testing.T) {
 		header.ActivationRound = schedule.NewTimetable(header.Parameters).GetRound(trueHour.Start())
 		return members
 	})
-	if err := core.HandleRoster(core.now, next, onion.NewHPKECipher(next, core.network.Keys[0].Onion)); err != nil {
+	if err := core.HandleRoster(core.now, next, onion.NewHeaderCipher(next, core.network.Keys[0].Onion)); err != nil {
 		t.Fatal(err)
 	}
 	core.answerProbes(5*time.Minute, 0)

@@ -23,8 +23,8 @@ const internalPrefix = "treecast/internal/"
 var purePackages = []string{
 	"bytes", "cmp", "errors", "iter", "maps", "math", "math/bits", "net/netip", "slices", "sort", "strconv", "strings",
 	"crypto/aes", "crypto/cipher", "crypto/hkdf", "crypto/hmac", "crypto/sha256", "encoding/binary", "encoding/hex", "unicode/utf8",
-	"github.com/cloudflare/circl/dh/x25519", "github.com/cloudflare/circl/hpke",
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519",
+	"github.com/cloudflare/circl/dh/x25519", "golang.org/x/crypto/chacha20poly1305",
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519", "github.com/oasisprotocol/curve25519-voi/primitives/x25519",
 	// Raft draws an election timeout from crypto/rand, which the directories never let elapse.
 	"go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb",
 }
@@ -34,7 +34,7 @@ var purePackages = []string{
 var pureNames = map[string][]string{
 	"crypto/ed25519": {"NewKeyFromSeed", "PrivateKey", "PublicKey", "PublicKeySize", "SeedSize", "Sign", "SignatureSize", "Verify"},
 	"fmt":            {"Appendf", "Errorf", "Sprintf"},
-	"io":             {"Reader", "Writer"},
+	"io":             {"ReadFull", "Reader", "Writer"},
 	"math/rand/v2":   {"ChaCha8", "New", "Rand", "Source"}, // NewChaCha8 is not forward-secure; see csprng
 	"runtime":        {"KeepAlive"},
 	"sync/atomic":    {"Pointer"}, // caches of valid signatures

@@ -14,7 +14,7 @@ import (
 
 func TestKeyRefusalRevokesOnlyANodeThatLacksTheRosterInForce(t *testing.T) {
 	network, now := rostertest.NewNetwork(t, 4, nil), clock.Local(500_000*time.Hour)
-	headerCipher := onion.NewHPKECipher(network.Roster, network.Keys[0].Onion)
+	headerCipher := onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion)
 	node := New(Config{Roster: network.Roster, HeaderCipher: headerCipher, Log: memorylog.New(0), UploadMbitPerSecond: 20}, now)
 	isRevoked := func() bool {
 		hasWarning := slices.Contains(node.GetStatus(now).Warnings, warningRevoked)

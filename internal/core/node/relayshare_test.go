@@ -22,7 +22,7 @@ func TestStatusWarnsIfTooFewMembersRelayToHideASender(t *testing.T) {
 				members[index].IsRelay, members[index].Address = false, netip.AddrPort{}
 			}
 		})
-		headerCipher := onion.NewHPKECipher(network.Roster, network.Keys[0].Onion)
+		headerCipher := onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion)
 		warnings := New(Config{Roster: network.Roster, HeaderCipher: headerCipher, Log: memorylog.New(0), UploadMbitPerSecond: 20}, now).GetStatus(now).Warnings
 		if slices.ContainsFunc(warnings, func(warning Warning) bool { return warning.Code == "too_few_relays" }) != expected {
 			t.Errorf("with %d relays, the warnings are %v; expected too_few_relays: %t", relayCount, warnings, expected)

@@ -18,7 +18,7 @@ func TestLateBitmapThatOnlyRenewsTheHopSuccessIsASplit(t *testing.T) {
 	network, now := rostertest.NewNetwork(t, 100, nil), clock.Local(500_000*time.Hour)
 	for commonAge, expected := range map[time.Duration]float64{10 * time.Second: 0, 30 * time.Second: 1} {
 		node := New(Config{
-			Roster: network.Roster, HeaderCipher: onion.NewHPKECipher(network.Roster, network.Keys[0].Onion), Log: memorylog.New(0), UploadMbitPerSecond: 20,
+			Roster: network.Roster, HeaderCipher: onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion), Log: memorylog.New(0), UploadMbitPerSecond: 20,
 		}, now)
 		round := node.relay.Schedule.GetRound(node.now.Network)
 		tree := relay.Tree{Schedule: node.relay.Schedule, Round: round, ReleaseRound: round}
@@ -35,7 +35,7 @@ func TestLateBitmapThatOnlyRenewsTheHopSuccessIsASplit(t *testing.T) {
 
 func TestLateBitmapThatDiffersOnlyAtTheEndOfAWindowIsASplit(t *testing.T) {
 	network, now := rostertest.NewNetwork(t, 4000, nil), clock.Local(500_000*time.Hour)
-	headerCipher := onion.NewHPKECipher(network.Roster, network.Keys[0].Onion)
+	headerCipher := onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion)
 	node := New(Config{Roster: network.Roster, HeaderCipher: headerCipher, Log: memorylog.New(0), UploadMbitPerSecond: 20}, now)
 	duties, leafLayer := node.relay.Schedule, network.Roster.Parameters.Fanout.LayerCount()
 	round := duties.GetRound(node.now.Network)

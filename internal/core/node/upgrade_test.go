@@ -33,7 +33,7 @@ func TestOnlyTheOperatorsOfferOfACriticalFieldRequiresAnUpgrade(t *testing.T) {
 		if isForged {
 			certificate[len(certificate)-1] ^= 1
 		}
-		cipher := onion.NewHPKECipher(network.Roster, network.Keys[0].Onion)
+		cipher := onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion)
 		config := Config{Roster: network.Roster, HeaderCipher: cipher, Log: memorylog.New(0), UploadMbitPerSecond: 20}
 		node := New(config, now)
 		node.gossip.Tick(node.now, gossip.Environment{CanLink: true})

@@ -68,7 +68,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) restart() {
 	members, output := f.network.Roster, &wire.Output{}
 	f.Relay = relay.New(relay.Config{
-		Roster: members, Schedule: schedule.New(members), HeaderCipher: onion.NewHPKECipher(members, f.network.Keys[0].Onion),
+		Roster: members, Schedule: schedule.New(members), HeaderCipher: onion.NewHeaderCipher(members, f.network.Keys[0].Onion),
 		Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(f.random), f.now),
 		Random:       f.random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
 		TakeContent:  func(relay.Offer) relay.Content { return relay.Content{} },

@@ -60,7 +60,7 @@ func newMergeNetwork(t *testing.T) *mergeNetwork {
 		output, random := &wire.Output{}, rand.NewChaCha8([32]byte{byte(self)})
 		network.relays = append(network.relays, relay.New(relay.Config{
 			IsTimeProven: func() bool { return true },
-			Roster:       members, Schedule: schedule.New(members), Self: self, HeaderCipher: onion.NewHPKECipher(members, network.Keys[self].Onion),
+			Roster:       members, Schedule: schedule.New(members), Self: self, HeaderCipher: onion.NewHeaderCipher(members, network.Keys[self].Onion),
 			Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(random), 0),
 			Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
 			TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
@@ -164,7 +164,7 @@ func TestRelaysFollowARosterWithAnotherRoundDuration(t *testing.T) {
 		return members
 	})
 	for self, member := range network.relays {
-		member.AddRoster(network.now, next, onion.NewHPKECipher(next, network.Keys[self].Onion))
+		member.AddRoster(network.now, next, onion.NewHeaderCipher(next, network.Keys[self].Onion))
 	}
 	network.send(t, "before", 1)
 	network.run(2 * time.Second)
@@ -189,7 +189,7 @@ func TestCoverWindowsEndInEveryRoundAfterARosterUpdate(t *testing.T) {
 		return members
 	})
 	for self, member := range network.relays {
-		member.AddRoster(network.now, next, onion.NewHPKECipher(next, network.Keys[self].Onion))
+		member.AddRoster(network.now, next, onion.NewHeaderCipher(next, network.Keys[self].Onion))
 	}
 	network.run(4 * time.Second)
 	var countsByPhase [mergeWindow]uint64

@@ -71,7 +71,7 @@ func TestCoverEndsAtItsDepthAndCostsTheSameSeals(t *testing.T) {
 		parameters.Fanout = deepFanout
 	})
 	for depth := 1; depth <= len(deepFanout); depth++ {
-		cipher := &countingCipher{HeaderCipher: onion.NewHPKECipher(network.Roster, network.Keys[0].Onion)}
+		cipher := &countingCipher{HeaderCipher: onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion)}
 		builder := onion.Builder{Codec: onion.NewCodec(network.Roster, cipher), Random: rand.NewChaCha8([32]byte{}), Depth: depth}
 		cell := builder.BuildSubtree(onion.Duty{Relay: 2, Round: round, Layer: 2}, nil, f.listChildren)
 		cell = builder.Wrap(onion.Duty{Relay: 1, Round: round, Layer: 1}, cell)

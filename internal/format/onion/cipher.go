@@ -1,21 +1,23 @@
 package onion
 
 import (
+	"crypto/cipher"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 
-	"github.com/cloudflare/circl/hpke"
+	"github.com/cloudflare/circl/dh/x25519"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 )
 
 // HeaderOverhead is the number of bytes that a HeaderCipher adds to a plaintext:
-// an encapsulated key and an authentication tag.
-const HeaderOverhead = encapsulatedKeySize + 16
-
-const encapsulatedKeySize = 32
+// an ephemeral public key and an authentication tag.
+const HeaderOverhead = x25519.Size + chacha20poly1305.Overhead
 
 // HeaderCipher is the public-key encryption of cell headers. The first 32 bytes
 // of a sealed header are unique to it, and Open fails if any byte has changed.
@@ -27,52 +29,53 @@ type HeaderCipher interface {
 	Open(associatedData, sealed []byte) ([]byte, error)
 }
 
-var (
-	hpkeSuite = hpke.NewSuite(hpke.KEM_X25519_HKDF_SHA256, hpke.KDF_HKDF_SHA256, hpke.AEAD_AES128GCM)
-	kemScheme = hpke.KEM_X25519_HKDF_SHA256.Scheme()
-	hpkeInfo  = []byte("treecast cell header")
-)
+const keyPurpose = "treecast cell header"
 
-type hpkeCipher struct {
-	members  *roster.Roster
-	receiver *hpke.Receiver
+// headerNonce can be constant, because each key seals one header.
+var headerNonce [chacha20poly1305.NonceSize]byte
+
+type x25519Cipher struct {
+	members         *roster.Roster
+	private, public x25519.Key
 }
 
-// NewHPKECipher returns the product's HeaderCipher: HPKE (RFC 9180) in base mode
-// with X25519, HKDF-SHA256 and AES-128-GCM.
-func NewHPKECipher(members *roster.Roster, private keys.OnionPrivate) HeaderCipher {
-	// Neither call can fail: every 32-byte string is an X25519 private key, and
-	// the suite is a constant.
-	privateKey, _ := kemScheme.UnmarshalBinaryPrivateKey(private[:])
-	receiver, _ := hpkeSuite.NewReceiver(privateKey, hpkeInfo)
-	return &hpkeCipher{members, receiver}
+// NewHeaderCipher returns the product's HeaderCipher: ECIES with X25519, SHA-256 and ChaCha20-Poly1305.
+// HPKE has the same structure and size, but its libraries take half as long again (journal/node-cost.md).
+func NewHeaderCipher(members *roster.Roster, private keys.OnionPrivate) HeaderCipher {
+	return &x25519Cipher{members, x25519.Key(private), x25519.Key(private.Public())}
 }
 
-func (cipher *hpkeCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
-	onionKey := cipher.members.Member(recipient).Keys.Onion
-	publicKey, err := kemScheme.UnmarshalBinaryPublicKey(onionKey[:])
-	if err != nil {
-		return nil, fmt.Errorf("onion key of member %d: %w", recipient, err)
-	}
-	sender, err := hpkeSuite.NewSender(publicKey, hpkeInfo)
-	if err != nil {
+func (own *x25519Cipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+	var private, ephemeral, secret x25519.Key
+	defer clear(private[:]) // It would show a later reader of the memory what this node has sent.
+	if _, err := io.ReadFull(random, private[:]); err != nil {
 		return nil, err
 	}
-	encapsulatedKey, sealer, err := sender.Setup(random)
-	if err != nil {
-		return nil, fmt.Errorf("onion key of member %d: %w", recipient, err)
+	onionKey := x25519.Key(own.members.Member(recipient).Keys.Onion)
+	if !x25519.Shared(&secret, &private, &onionKey) {
+		return nil, fmt.Errorf("onion key of member %d has a low order", recipient)
 	}
-	ciphertext, err := sealer.Seal(plaintext, associatedData)
-	return append(encapsulatedKey, ciphertext...), err
+	voi.ScalarBaseMult((*[x25519.Size]byte)(&ephemeral), (*[x25519.Size]byte)(&private)) // twice as fast as circl's
+	sealed := append(make([]byte, 0, HeaderOverhead+len(plaintext)), ephemeral[:]...)
+	return deriveAEAD(&secret, &ephemeral, &onionKey).Seal(sealed, headerNonce[:], plaintext, associatedData), nil
 }
 
-func (cipher *hpkeCipher) Open(associatedData, sealed []byte) ([]byte, error) {
+func (own *x25519Cipher) Open(associatedData, sealed []byte) ([]byte, error) {
 	if len(sealed) < HeaderOverhead {
 		return nil, errors.New("sealed header is truncated")
 	}
-	opener, err := cipher.receiver.Setup(sealed[:encapsulatedKeySize])
-	if err != nil {
-		return nil, err
+	var secret x25519.Key
+	ephemeral := x25519.Key(sealed)
+	if !x25519.Shared(&secret, &own.private, &ephemeral) {
+		return nil, errors.New("ephemeral key has a low order")
 	}
-	return opener.Open(sealed[encapsulatedKeySize:], associatedData)
+	return deriveAEAD(&secret, &ephemeral, &own.public).Open(nil, headerNonce[:], sealed[x25519.Size:], associatedData)
+}
+
+// deriveAEAD hashes the ephemeral key as it is encoded. Other encodings give the same secret, and would pass the replay check.
+func deriveAEAD(secret, ephemeral, recipient *x25519.Key) cipher.AEAD {
+	input := append(make([]byte, 0, len(keyPurpose)+3*x25519.Size), keyPurpose...)
+	key := sha256.Sum256(append(append(append(input, secret[:]...), ephemeral[:]...), recipient[:]...))
+	aead, _ := chacha20poly1305.New(key[:]) // The key size is valid.
+	return aead
 }

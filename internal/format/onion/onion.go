@@ -40,7 +40,7 @@ const (
 type bodyKey [bodyKeySize]byte
 
 // HeaderID identifies a sealed header, for replay detection.
-type HeaderID [encapsulatedKeySize]byte
+type HeaderID [keys.Size]byte
 
 // Codec builds and peels the cells of one network at one node.
 type Codec struct {

@@ -41,7 +41,7 @@ func newFixture(t testing.TB, fanout shape.Fanout, editMembers func([]roster.Mem
 	})
 	created := fixture{fanout: fanout, network: network.Roster.NetworkID()}
 	for _, private := range network.Keys {
-		created.codecs = append(created.codecs, onion.NewCodec(network.Roster, onion.NewHPKECipher(network.Roster, private.Onion)))
+		created.codecs = append(created.codecs, onion.NewCodec(network.Roster, onion.NewHeaderCipher(network.Roster, private.Onion)))
 	}
 	return created
 }

@@ -58,7 +58,7 @@ func (rotator *keyRotator) newHeaderCipher(members *roster.Roster) onion.HeaderC
 		defer rotator.mutex.Unlock()
 		private = rotator.secrets.Keyring.FindPrivate(members.Member(rotator.self).Keys.Onion)
 	}
-	return onion.NewHPKECipher(members, private)
+	return onion.NewHeaderCipher(members, private)
 }
 
 func (rotator *keyRotator) getWarnings() []node.Warning {

@@ -12,12 +12,12 @@ import (
 	"treecast/internal/format/roster"
 )
 
-// fastPrefixSize is the random start of a header, in place of HPKE's encapsulated key.
+// fastPrefixSize is the random start of a header, in place of the ephemeral key.
 const fastPrefixSize = len(onion.HeaderID{})
 
-// fastCipher replaces HPKE in large runs. It is AES-GCM under one key for the
+// fastCipher replaces onion.NewHeaderCipher in large runs. It is AES-GCM under one key for the
 // whole run, with the recipient and the random prefix as further associated
-// data. It is as opaque as HPKE only to code that cannot reach that key.
+// data. It is opaque only to code that cannot reach that key.
 type fastCipher struct {
 	aead    cipher.AEAD
 	self    roster.Index

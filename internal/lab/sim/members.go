@@ -70,7 +70,7 @@ func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster,
 
 func (simulation *simulation) newHeaderCipher(members *roster.Roster, index roster.Index) onion.HeaderCipher {
 	if simulation.plan.CipherSuite == scenario.CipherSuiteReal {
-		return onion.NewHPKECipher(members, deriveMemberKeys(simulation.plan, index).Onion)
+		return onion.NewHeaderCipher(members, deriveMemberKeys(simulation.plan, index).Onion)
 	}
 	return &fastCipher{aead: simulation.fastAEAD, self: index}
 }
