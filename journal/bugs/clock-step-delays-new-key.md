@@ -10,6 +10,6 @@ minute.
 **Fix.** It continues network time with the monotonic clock. That stops while a host is suspended, so a jump between the two clocks causes a
 check-in.
 
-**Test.** `TestStepOfTheWallClockMovesNoKeyChange`, and `test/repro/commands/clock_step_delays_new_key.py`.
+**Test.** `TestStepOfTheWallClockMovesNoKeyChange`, and `TestWrongClockMovesNoActivation/ClockOfANewDeskIsCorrected`.
 
 **Cost.** None.

@@ -6,4 +6,4 @@ An independent attempt to break [the shorter records](upgrade-exceeds-erasure-re
 
 **Fix.** The fields that can change are always stored.
 
-**Tests.** `TestChangesOfAPendingRecordKeepItsSize` and `clients/closure_exceeds_erasure_reserve`.
+**Tests.** `TestChangesOfAPendingRecordKeepItsSize` and `TestFullDiskKeepsNoTraceOfASender/ClosureWith256PendingTips`.

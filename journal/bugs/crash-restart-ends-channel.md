@@ -11,4 +11,4 @@ Exempting that last second was built and removed, because it left real outages o
 
 **Cost.** Such a desk writes its outbox once a second while it is idle. A crash overstates its outage by up to 1 s.
 
-**Tests.** `TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint`, `TestSecondRestartDuringTheSearchIsNoOutage` and `large/crash_restart_ends_channel`.
+**Tests.** `TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint`, `TestSecondRestartDuringTheSearchIsNoOutage` and `TestChannelOutlastsARestart/Among1000Members`.

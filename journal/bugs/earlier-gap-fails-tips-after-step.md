@@ -8,4 +8,4 @@ An independent test of the clocks suspected it from reading. On real processes, 
 
 **Cost.** 16 bytes per record. A removal causes a checkpoint at a desk with an open channel. A loss within the last 10 s before a restart with a step still ends the channels.
 
-**Tests.** The tests with `Step` in their names in the outbox's `removal_test.go`, and `core/earlier_gap_fails_tips_after_step`.
+**Tests.** The tests with `Step` in their names in the outbox's `removal_test.go`, and `TestPromisesHoldWithWrongClocks/StepBackToBeforeAGap`.

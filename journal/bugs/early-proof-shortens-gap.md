@@ -6,6 +6,6 @@ A review of gossip suspected it. On real processes, 6 of 18 relays that had been
 
 **Fix.** The proven time follows the later probes, by the same test, up to the end of the catch-up. One confirmed claim is still needed.
 
-**Test.** `TestGapCoversWhatWasRemovedAfterItsProof` and `core/early_proof_shortens_gap`.
+**Test.** `TestGapCoversWhatWasRemovedAfterItsProof` and `TestMissedTipLeavesAGap/TwoRemovalsDuringATCPOutage`.
 
 **Cost.** While retention advances during a catch-up, a neighbor that [cannot list its removals](complete-log-gets-gap-and-loses-channel.md) can add further gaps up to the proven time.

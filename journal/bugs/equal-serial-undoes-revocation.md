@@ -11,7 +11,7 @@ next roster listed that desk again.
 network, so the first host then warns `roster_unknown`. It skips none while it is isolated, because its roster would replace the network's
 later ones. Serials from the clock were rejected: the cut-off host's would rise too, and a key has only a million.
 
-**Test.** `TestRestoredRegistrySkipsAllSerialsOfACutOffHost`, and `test/repro/commands/equal_serial_undoes_revocation.py`.
+**Test.** `TestRestoredRegistrySkipsAllSerialsOfACutOffHost`, and `TestFailbackUndoesNoRevocation/PrimaryHasTheSameSerial`.
 
 **Cost.** Each restoration, move or power failure causes a roster. A lost roster whose holders are away is replaced without a warning, so
 its revocations must be repeated; `revoke` has exited with 1 for them, because they had not spread. The gap alone does not cover a cut-off host on which the operator has run

@@ -6,4 +6,4 @@ An independent test of [renewal](withheld-tip-fails-before-expiry.md) found this
 
 **Fix.** A relay answers "removed" if it has only another version and that has expired. The desk then skips it with a gap.
 
-**Tests.** `TestPredecessorOfWhichNeighborsHaveOnlyAnExpiredVersionIsSkipped` and `core/expired_version_blocks_channel`.
+**Tests.** `TestPredecessorOfWhichNeighborsHaveOnlyAnExpiredVersionIsSkipped` and `TestAcceptedTipReachesEveryDesk/DeliveredVersionOfThePredecessorHasExpired`.

@@ -6,6 +6,6 @@ An independent test of the core found it.
 
 **Fix.** The listing continues through the expired entries.
 
-**Test.** `TestEqualLogsGetNoGapAfterAStopThatOutlastsTheLifetime`, `TestExpiryClaimGivesAGapToALogThatLacksTheLastMessage` for the opposite error, and `core/expiry_claim_gives_complete_logs_a_gap`.
+**Test.** `TestEqualLogsGetNoGapAfterAStopThatOutlastsTheLifetime`, `TestExpiryClaimGivesAGapToALogThatLacksTheLastMessage` for the opposite error, and `TestCompleteLogHasNoGap/AllNodesReturnAfter30Hours`.
 
 **Cost.** None measured. After about 53 hours a node has dropped the keys, and [the gap remains](complete-log-gets-gap-and-loses-channel.md).

@@ -6,4 +6,4 @@ An independent test of [renewal](withheld-tip-fails-before-expiry.md) found this
 
 **Fix.** The sender keeps the failed message until then, and resends it like any failed predecessor. That resend can show its passed hour, as the successor does.
 
-**Tests.** `TestFailedMessageIsResentWhileNodesAwaitItsRenewedVersion` and `core/failed_renewal_loses_successor`.
+**Tests.** `TestFailedMessageIsResentWhileNodesAwaitItsRenewedVersion` and `TestStoredTipIsAccepted/CellsLostFor26Hours`.

@@ -6,6 +6,6 @@ An independent test of [the gradual resumption](feed-backlog-keeps-network-stric
 
 **Fix.** The limit starts at the documented rate, aims at 92%, and ends after 15 minutes in any case.
 
-**Tests.** `TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold` and `core/feeds_stay_throttled_below_threshold`.
+**Tests.** `TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold` and `TestRationingEndsBelowTheLimit/LoadOf80PercentAfterABurst`.
 
 **Cost.** A backlog that outlasts those 15 minutes can cause another pause.

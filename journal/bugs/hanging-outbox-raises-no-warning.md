@@ -6,4 +6,4 @@ An independent audit stalled the sync of the nonce file. No submission was answe
 
 **Fix.** One that has run for 5 s causes `storage_failed`. Its submissions still wait, because their outcome is unknown.
 
-**Tests.** `TestHangingWriteOfTheOutboxCountsAsFailing` and `core/hanging_outbox_raises_no_warning`.
+**Tests.** `TestHangingWriteOfTheOutboxCountsAsFailing` and `TestNodeReportsAndOutlastsDiskFaults/HangingSyncOfTheNonceFile`.

@@ -9,6 +9,6 @@ of 55 s, the page listed the newest tip below 84 older ones.
 
 **Failed attempt.** Requiring a majority and an outbound link at all times. The first bug returned, because a starting node gets the recent tips before it has either.
 
-**Test.** `TestOutageDuringACatchUpStartsAnother`, and `test/repro/clients/interrupted_catch_up_buries_tips.py`.
+**Test.** `TestOutageDuringACatchUpStartsAnother`, and `TestNewestTipIsListedFirst/SuspensionDuringACatchUp`.
 
 **Cost.** The rest of the first history is then listed above the live tips from before the outage, in the order of delivery.

@@ -20,6 +20,6 @@ In two runs on a busy machine, `revoke` then took 2 and 3 s and was in force in 
 706 beside 541 check-ins a second, without an error.
 
 **Test.** `TestJoinsDelayNeitherThePublisherNorACommand`, `TestTransactionYieldsToAProcessThatWaitsForTheLock`,
-`TestJoinAloneCausesNoAttemptToPublish`, and `test/repro/commands/joins_block_revocation.py`.
+`TestJoinAloneCausesNoAttemptToPublish`, and `TestJoinsFollowTheList/RevocationDuring1000ConcurrentJoins`.
 
 **Cost.** A command that is stopped while it waits slows each transaction by 0.5 s. On Windows, commands still only poll.

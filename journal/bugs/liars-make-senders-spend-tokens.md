@@ -8,6 +8,6 @@
 alone concludes from about 42% on, and from less at a low `fault_bound`.
 
 **Test.** `TestLiarsAtTheFaultBoundRarelyMakeASenderSpendTokens`. With 7 liars among 21 processes in
-`test/repro/peers/liars_make_senders_spend_tokens.py`, 96 of 5,880 statuses required tokens before the fix, and none after it.
+the former script `peers/liars_make_senders_spend_tokens`, 96 of 5,880 statuses required tokens before the fix, and none after it.
 
 **Cost.** Senders follow a unanimous report after 20 replies instead of 17.

@@ -6,6 +6,6 @@ An independent attempt to break [the fix for such copies](live-backup-repeats-ti
 
 **Fix.** A start that notices lost keys reads the log, and rules out the forgotten predecessors of its tips.
 
-**Tests.** `TestLostKeysAdmitNoPredecessorOfARetainedMessage` and `core/live_backup_reorders_channel`.
+**Tests.** `TestLostKeysAdmitNoPredecessorOfARetainedMessage` and `TestReaderGetsEachTipOnceAndInOrder/BackupDuringTheRemovalOfAChannelsStart`.
 
 **Cost.** Such a start reads the whole log. It covers 32,768 channels, and no key that is [destroyed](destroyed-keys-duplicate-tips.md) within a file that still exists.

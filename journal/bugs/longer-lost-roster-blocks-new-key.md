@@ -8,6 +8,6 @@
 
 **Fix.** For a pending key, the service's answer is enough.
 
-**Test.** `TestNodeWithALostHostsLongerRosterTakesTheNetworks`, and `test/repro/commands/longer_lost_roster_blocks_new_key.py`.
+**Test.** `TestNodeWithALostHostsLongerRosterTakesTheNetworks`, and `TestRelayOfALostSiteReturns/WithALongerRosterAndANewKey`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ only for its length, it reopens with that one. Padding the registry with spare e
 trust a count that a retired key may have signed.
 
 **Test.** `TestShorterRosterOfMostNeighborsMakesTheNodeStale`, `TestNodeWithALostHostsLongerRosterTakesTheNetworks`, and
-`test/repro/commands/longer_lost_roster_strands_relay.py`.
+`TestRelayOfALostSiteReturns/WithALongerRoster`.
 
 **Cost.** The node reopens once. Until it has reached the service, it sends nothing, and [serves nobody](stale-relay-serves-revoked-desk.md).

@@ -6,4 +6,4 @@ An independent test of the operator's tools found it.
 
 **Fix.** It publishes nothing while its node refuses a newer roster.
 
-**Test.** `TestNewSigningKeyDoesNotReplaceARosterThatTheNodeRefuses` and `commands/new_key_bypasses_recovery`.
+**Test.** `TestNewSigningKeyDoesNotReplaceARosterThatTheNodeRefuses` and `TestFailbackUndoesNoRevocation/PrimaryHasALongerRosterAndANewSigningKey`.

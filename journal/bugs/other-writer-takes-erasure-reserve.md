@@ -6,6 +6,6 @@ An independent audit of the fixes found an accepted tip's ID in the outbox after
 
 **Fix.** A hard link keeps the replaced file, which is overwritten with zeros and becomes the next reserve.
 
-**Tests.** `TestErasuresNeedNoFreedBlock` and `core/other_writer_takes_erasure_reserve`.
+**Tests.** `TestErasuresNeedNoFreedBlock` and `TestFullDiskKeepsNoTraceOfASender/FeedIsRefusedMeanwhile`.
 
 **Limit.** It does not help on a file system without hard links, or one that copies on write. The node then warns `storage_failed`, as before.

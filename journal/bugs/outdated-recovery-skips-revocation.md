@@ -9,6 +9,6 @@ counted.
 
 **Fix.** A recovery discards that contact, unless the directory node is in the network then.
 
-**Test.** `TestRecoveryOfACutOffServiceWaitsForNewContact`, and `test/repro/commands/outdated_recovery_skips_revocation.py`.
+**Test.** `TestRecoveryOfACutOffServiceWaitsForNewContact`, and `TestFailbackUndoesNoRevocation/RunningPrimaryRecoversFromOutdatedRosters`.
 
 **Cost.** Such a service waits for a majority, as after a restart.

@@ -14,7 +14,7 @@ below its own.
 The first account held this to be impossible, because nodes that skip serials cannot check a predecessor. They can check a range. Signing
 the next serial with the new key would need no field, but a thief of the old key could then answer with the serial after it.
 
-**Test.** `TestRecoveryFromAnOutdatedRosterWithNewKeysUndoesNoRevocation`, and `test/repro/commands/outdated_recovery_with_new_keys.py`.
+**Test.** `TestRecoveryFromAnOutdatedRosterWithNewKeysUndoesNoRevocation`, and `TestRestorationUndoesNoRevocation/OutdatedRostersBeforeANewSigningKey`.
 
 **Cost.** Nodes of earlier releases skip the field, and still accept the roster. If a thief publishes between `recover` and the copy, the
 operator has to repeat both, as was already so if that roster added a member. Those repeats [had no bound at first](stolen-key-blocks-recovery.md).

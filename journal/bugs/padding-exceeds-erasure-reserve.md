@@ -6,6 +6,6 @@ An independent test of the clients found this variant of [an earlier bug](full-d
 
 **Fix.** Any write whose padding would grow can omit it.
 
-**Tests.** `TestErasureOmitsAFurtherBlockOfPaddingThatHasNoRoom` and `clients/padding_exceeds_erasure_reserve`.
+**Tests.** `TestErasureOmitsAFurtherBlockOfPaddingThatHasNoRoom` and `TestFullDiskKeepsNoTraceOfASender/PaddingNeedsAFurtherBlock`.
 
 **Cost.** The file then shows the exact number of receipts, instead of that there are over 128.

@@ -6,6 +6,6 @@ An independent test saw it once, with slow syncs.
 
 **Fix.** The node is catching up until they are synced. A failing sync has its own warning, and a backlog of an overload is not awaited.
 
-**Test.** `TestFirstCatchUpEndsOnlyOnceItsEntriesAreSynced` and `core/ready_precedes_first_entries`.
+**Test.** `TestFirstCatchUpEndsOnlyOnceItsEntriesAreSynced` and `TestAcceptedTipReachesEveryDesk/ReadyDeskServesTheHistoryDespiteSlowSyncs`.
 
 **Cost.** Up to two syncs before `ready`.

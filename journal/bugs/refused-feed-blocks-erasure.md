@@ -8,4 +8,4 @@ An independent test of the clients found an accepted tip's ID on disk after 180 
 
 **Cost.** Each refusal causes a second write, whose success ends the warning `storage_failed`. A closure or acceptance that shares a write with a refused submission is still undone, and has to be repeated.
 
-**Tests.** `TestRefusedSubmissionsDoNotPostponeAnErasure` and `clients/refused_feed_blocks_erasure`.
+**Tests.** `TestRefusedSubmissionsDoNotPostponeAnErasure` and `TestFullDiskKeepsNoTraceOfASender/FeedIsRefusedMeanwhile`.

@@ -8,6 +8,6 @@ And a claim is the append time of another node, so it did not cover a last tip t
 
 **Fix.** Acceptance waits while over half of the latest 32 probe replies claim an unproven removal that covers the tip. With that alone, 1 of 3 runs still failed. So a claim also covers the entries of the next 5 s.
 
-**Test.** `TestAcceptanceWaitsWhileARemovalIsSuspected`, `TestRemovalCoversAMessageThatThisNodeLoggedAfterTheOthers` and `core/removed_tip_is_accepted`.
+**Test.** `TestAcceptanceWaitsWhileARemovalIsSuspected`, `TestRemovalCoversAMessageThatThisNodeLoggedAfterTheOthers` and `TestRemovedTipIsNotAcceptedLate/SendersArePausedBeyondTheHistory`.
 
 **Cost.** A tip that has been pending for most relays' whole retention can fail up to 5 s before they remove it.

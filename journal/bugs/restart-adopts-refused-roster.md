@@ -9,6 +9,6 @@ fixed parameter.
 
 **Fix.** Both apply `CheckUpdate`. A desk removes a conflicting `roster_file` at its start, and writes the roster in force there.
 
-**Test.** `TestRefusedRosterIsNeitherFetchedNorUsedAtAStart`. `test/repro/commands/outdated_recovery_with_new_keys.py` restarts such a desk.
+**Test.** `TestRefusedRosterIsNeitherFetchedNorUsedAtAStart`. `TestRestorationUndoesNoRevocation/OutdatedRostersBeforeANewSigningKey` restarts such a desk.
 
 **Cost.** To move a desk to a conflicting roster on purpose, its `data/rosters` has to be deleted.

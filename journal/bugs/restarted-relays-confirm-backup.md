@@ -7,4 +7,4 @@ An independent test of the operator's tools saw it in 2 of 2 runs. A revoked rel
 **Fix.** A restored registry lists and publishes nothing until `recover`. [The chain](../rosters-on-the-chain.md) was expected to close this, and does not: the backup knows only the relays and directories of its time,
 and those are the ones that confirm it. For the same reason, `recover` without `--roster` still believes them if they are most of the backup's relays.
 
-**Tests.** `TestRestoredBackupPublishesNothingBeforeRecover` and `commands/restarted_relays_confirm_backup`.
+**Tests.** `TestRestoredBackupPublishesNothingBeforeRecover` and `TestRestorationUndoesNoRevocation/RevokedMajorityReturnsAfterTheBackup`.

@@ -9,7 +9,7 @@ that no member got, a restarted member got 403, and `recover --roster` was refus
 
 **Fix.** A refused node answers no probes. Until `recover`, a check-in's answer is marked `restored`, and does not count as an acceptance.
 
-**Test.** `TestKeyRefusalRevokesOnlyANodeThatLacksTheRosterInForce`, `TestRestoredRegistryDoesNotAcceptAKey`, and `test/repro/commands/restored_backup_follows_revoked_relays.py`.
+**Test.** `TestKeyRefusalRevokesOnlyANodeThatLacksTheRosterInForce`, `TestRestoredRegistryDoesNotAcceptAKey`, and `TestRestorationUndoesNoRevocation/RevokedMajorityReturnsBeforeTheBackup`.
 
 **Cost.** A node that starts between a restoration and `recover` checks in every one or two minutes. Relays that
 [no service has refused since their start](revoked-majority-without-service.md) are not covered.

@@ -8,6 +8,6 @@
 
 **Fix.** The same gap of serials.
 
-**Test.** `TestRestoredRegistrySkipsAllSerialsOfACutOffHost`, and `test/repro/commands/returning_relay_undoes_revocation.py`.
+**Test.** `TestRestoredRegistrySkipsAllSerialsOfACutOffHost`, and `TestRelayOfALostSiteReturns/WithThreeLaterRosters`.
 
 **Cost.** See there.

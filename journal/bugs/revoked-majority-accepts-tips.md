@@ -11,7 +11,7 @@ service lists its key. A node that has that roster ignores the refusal, so a rep
 waits only for its random time.
 
 **Test.** `TestReadyNodeReportsTheServicesRefusal`, `TestRefusedCheckInNamesOnlyARosterThatTheRelaysUse`,
-`TestKeyRefusalRevokesOnlyANodeThatLacksTheRosterInForce`, and `test/repro/commands/revoked_majority_accepts_tips.py`.
+`TestKeyRefusalRevokesOnlyANodeThatLacksTheRosterInForce`, and `TestRestorationUndoesNoRevocation/RevokedMajorityReturns`.
 
 **Cost.** A refused node keeps checking in, every one or two minutes. A revoked majority that starts while the service is unreachable still
 [accepts tips](revoked-majority-without-service.md).

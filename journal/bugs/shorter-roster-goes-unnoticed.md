@@ -8,6 +8,6 @@
 
 **Fix.** Every valid certificate counts.
 
-**Test.** `TestCertificateOfAShorterRosterRaisesTheKnownSerial`, and `test/repro/commands/shorter_roster_goes_unnoticed.py`.
+**Test.** `TestCertificateOfAShorterRosterRaisesTheKnownSerial`, and `TestFailbackUndoesNoRevocation/ShorterRosterOfTheStandbyIsPending`.
 
 **Cost.** The node cannot download that roster, so `recover` needs `--roster`.

@@ -6,6 +6,6 @@ An independent test of the core found this regression of [the bound on a minorit
 
 **Fix.** A node requests no bodies while that bound would date them over a minute before its network time.
 
-**Test.** `TestNodeWithASlowClockFetchesNothingUntilItsTimeIsTrusted` and `core/slow_clock_removes_fetched_tips`.
+**Test.** `TestNodeWithASlowClockFetchesNothingUntilItsTimeIsTrusted` and `TestPromisesHoldWithWrongClocks/SlowClockFetchesNewTips`.
 
 **Cost.** Such a desk reads no tips from a minority.

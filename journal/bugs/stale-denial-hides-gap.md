@@ -6,6 +6,6 @@ An independent test of the core found it.
 
 **Fix.** A denial counts only from 3 s after a neighbor's first claim, by when later probes have undone it. [A peer cannot repeat that delay](reconnecting-liar-blocks-channels.md) until the stored progress has advanced.
 
-**Test.** `TestProbesFromBeforeARemovalDoNotRefuteIt` and `core/stale_denial_hides_gap`.
+**Test.** `TestProbesFromBeforeARemovalDoNotRefuteIt` and `TestMissedTipLeavesAGap/DesksReturnAtTheMomentOfTheRemoval`.
 
 **Cost.** A false claim holds the stored progress for 3 s, and with it `ready` after a catch-up.

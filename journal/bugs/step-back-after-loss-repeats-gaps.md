@@ -6,6 +6,6 @@ An independent test of [the fix for a hidden rollback](step-back-hides-rollback.
 
 **Fix.** At a node that is current, a new link's claim starts no vote if it ends in the future.
 
-**Test.** `TestLossBeforeAStepBackGivesNoGapsAtLaterLinks` and `core/step_back_after_loss_repeats_gaps`.
+**Test.** `TestLossBeforeAStepBackGivesNoGapsAtLaterLinks` and `TestPromisesHoldWithWrongClocks/StepBackWithAllLogsErased`.
 
 **Cost.** None measured. Until network time has passed that claim, a node that catches up still gets [a needless gap](complete-log-gets-gap-and-loses-channel.md), because no neighbor can list what it has lost.

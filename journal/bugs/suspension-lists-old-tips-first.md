@@ -7,6 +7,6 @@ suspension of 24 s were above their own successors, at 5 of 6 desks.
 
 **Fix.** A catch-up starts at the tick that notices it, and no offer of a link from before that counts as live.
 
-**Test.** `TestBodyFromBeforeASuspensionIsMarkedAsHistory`, and `test/repro/clients/suspension_lists_old_tips_first.py`.
+**Test.** `TestBodyFromBeforeASuspensionIsMarkedAsHistory`, and `TestNewestTipIsListedFirst/SuspensionsUnderTraffic`.
 
 **Cost.** A desk that falls behind without losing its links keeps the order of delivery.

@@ -10,7 +10,7 @@ majority, which needed the waiting relays.
 **Fix.** An earlier relay that checks in with its new key counts as reachable, once the directory node refuses its old one. Half of the
 earlier relays get the roster even if that node has no neighbor. New members never count.
 
-**Test.** `TestRelaysThatWaitForTheirNewKeysCountAsReachable`, and `test/repro/commands/unspread_key_changes_stall_network.py`, and
+**Test.** `TestRelaysThatWaitForTheirNewKeysCountAsReachable`, and `TestUnspreadRosterDoesNoHarm/NewKeysOfHalfOfTheRelays`, and
 `TestNetworkOutlastsFaultsDuringRosterChanges/RelayMissesItsKeyChangeWhileAnotherIsDown`.
 
 **Cost.** A key that checked in before the upgrade does not count. If half of the relays rotate while only the directory node's port is

@@ -10,6 +10,6 @@ serial.
 **Fix.** The check-in says whether the directory node's neighbors lack the newest roster, and the desk waits until they have it.
 
 **Test.** `TestCheckInReportsARosterThatNoRelayHas`, `TestPendingKeyFetchesNoUnsentRoster`, and
-`test/repro/commands/unspread_roster_reaches_new_desk.py`.
+`TestUnspreadRosterDoesNoHarm/NewDeskChecksInBeforeAFailover`.
 
 **Cost.** A desk that checks in just after a publication waits for its next check-in.

@@ -8,6 +8,6 @@
 
 **Fix.** A check-in takes a missing count from the newest roster.
 
-**Test.** `TestCheckInTakesAMissingRelayCountFromTheRoster`, and `test/repro/commands/upgrade_lacks_relay_count.py`.
+**Test.** `TestCheckInTakesAMissingRelayCountFromTheRoster`, and `TestPromisesHoldThroughAFaultyUpgrade/NineRelaysJoinAMinorityAfterTheUpgrade`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ serials](equal-serial-undoes-revocation.md) looked like that.
 **Fix.** A gap of exactly that size counts as none.
 
 **Test.** `TestPreviousRosterIsInForceOnlyInItsRoundsAndWithoutASkippedSerial`, and
-`test/repro/commands/wrong_clock_activates_roster_after_gap.py`.
+`TestWrongClockMovesNoActivation/FastClockAndARosterOfACopiedState`.
 
 **Cost.** A node that has missed exactly 200 rosters can return to the wrong one. The first roster of a new signing key
 [still has the symptom](wrong-clock-activates-rotated-roster.md).

@@ -8,6 +8,6 @@ An independent attempt to break [the fix for unconfirmed steps](unconfirmed-step
 
 **Fix.** Such an activation stays unconfirmed until network time agrees. Meanwhile no onion key is erased, and if network time disagrees, the node restarts from the older roster at once.
 
-**Tests.** `TestActivationByTheLocalClockIsConfirmedOrUndonePromptly` and `core/wrong_clock_at_start_activates_roster`.
+**Tests.** `TestActivationByTheLocalClockIsConfirmedOrUndonePromptly` and `TestWrongClockMovesNoActivation/FastClockAndANewOnionKey`.
 
 **Cost.** A relay that starts without a network keeps its old onion key until it has one.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/client"
 	"treecast/internal/testutil/networktest"
 )
 
@@ -42,6 +43,34 @@ func TestMinorityAcceptsNothing(t *testing.T) {
 			hanging.ForEach((*Node).StopInjection)
 		}},
 	})
+}
+
+// P1: a tip that is reported as accepted reaches a desk that is online then, even if the relays have removed it meanwhile.
+func TestRemovedTipIsNotAcceptedLate(t *testing.T) {
+	networktest.RunScenarios(t, []Scenario{{Name: "SendersArePausedBeyondTheHistory", Spec: Spec{Relays: 40, History: 25 * second}, IsLong: true,
+		Run: func(network *Network, nodes Group) {
+			reader, senders := nodes[35], nodes[36:]
+			senders.RestartWithRetention(24 * hour)
+			reader.Stop()
+			start := time.Now()
+			senders.ForEach(func(sender *Node) {
+				tip := sender.Store(single)
+				tip.AllowFailure()
+				sender.WaitForTips(deliveryTimeout, tip)
+				sender.Pause()
+			})
+			pending := network.ListTips(start).Select(client.StatePending)
+			network.Check(len(pending) > 0, "no tip is pending")
+			for _, tip := range pending {
+				nodes[:35].WaitForRemoval(tip)
+			}
+			reader.Start()
+			reader.WaitForGap()
+			time.Sleep(11 * second)
+			senders.Resume()
+			network.WaitUntilSettled(45*second, pending...)
+			reader.WaitForTips(deliveryTimeout, pending.Select(client.StateAccepted)...)
+		}}})
 }
 
 // submitAtIntervals returns the stored ones of count public submissions per sender.
@@ -179,6 +208,14 @@ var senderOutages = []Scenario{
 		network.Heal()
 		sender.Broadcast(single)
 		network.WaitUntilAccepted(minute, successor)
+	}},
+	{Name: "FeedWithSyncsOf250Milliseconds", Spec: Spec{Relays: 20}, IsLong: true, Run: func(network *Network, nodes Group) {
+		nodes[9].Inject("fsync,fdatasync:delay_enter=250ms")
+		nodes[9].Store(feed)
+		ticks := time.Tick(second / 20)
+		for _, tip := range repeatConcurrently(600, func() *Tip { <-ticks; return nodes[9].Submit(largeFeed) }) {
+			network.CheckNoError(tip.Err)
+		}
 	}},
 	{Name: "OutdatedBitmapOfAKilledMonitor", Spec: Spec{Relays: 4}, Run: func(network *Network, nodes Group) {
 		nodes[1].Stop()

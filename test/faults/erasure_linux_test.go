@@ -18,6 +18,22 @@ func TestFullDiskKeepsNoTraceOfASender(t *testing.T) {
 	networktest.RunScenarios(t, []Scenario{
 		{Name: "ClosureAfterRestarts", Spec: Spec{Relays: 6}, Run: closeAfterRestarts(1, anonymous)},
 		{Name: "ClosureOfALongFeedAfterRestarts", Spec: Spec{Relays: 6}, Run: closeAfterRestarts(200, feed)},
+		{Name: "ClosureWith256PendingTips", Spec: Spec{Relays: 7}, Run: func(network *Network, nodes Group) {
+			sender, submission := nodes[6], client.Submission{Channel: "wire-feed", IsPublic: true, Payload: make([]byte, 500)}
+			sender.LimitDisk(4)
+			nodes[:2].Stop() // Without a quorum of directories, the tips stay pending.
+			sender.StoreMany(256, submission)
+			sender.KeepDiskFull()
+			sender.Terminate(syscall.SIGTERM)
+			sender.Launch()
+			sender.WaitForAPI()
+			time.Sleep(5 * second)
+			_, err := sender.Client.CloseChannel(network.Context(), submission.Channel)
+			network.CheckNoError(err)
+			sender.Terminate(syscall.SIGTERM)
+			network.Check(!isInOutbox(sender, hex.EncodeToString([]byte(submission.Channel))), "the outbox still has the channel's name")
+			nodes[:2].Start()
+		}},
 		{Name: "PaddingNeedsAFurtherBlock", Spec: Spec{Relays: 6}, Run: func(network *Network, nodes Group) {
 			nodes[5].LimitDisk(32)
 			nodes[5].BroadcastMany(128, feed)

@@ -118,7 +118,17 @@ func TestFaultIsNotMisattributed(t *testing.T) {
 
 // An operator's service that reaches a minority reports no revocation as done, and forms no second network from new relays.
 func TestServiceInAMinorityChangesNothing(t *testing.T) {
-	var scenarios []Scenario
+	scenarios := []Scenario{{Name: "RevocationDuringAPendingRoster", Spec: Spec{Relays: 6, Desks: 1, HasOperator: true}, IsLong: true,
+		Run: func(network *Network, nodes Group) {
+			network.SetActivationDelay(25 * second)
+			network.Operator.Restart()
+			signRoster(network, 400)
+			time.Sleep(2 * second)
+			network.CutOff(network.Operator, nodes[0])
+			time.Sleep(15 * second)
+			checkRevocationFails(network, nodes)
+			network.Heal()
+		}}}
 	for _, partition := range []struct {
 		name                      string
 		relayCount, minorityCount int
@@ -148,6 +158,10 @@ func checkNewRelaysAcceptNothing(network *Network, _ Group) {
 	for index := range 9 {
 		relays = append(relays, network.AdmitDesk(fmt.Sprint("new-", index), "--relay", "yes"))
 	}
+	checkNothingIsAccepted(network, relays)
+}
+
+func checkNothingIsAccepted(network *Network, relays Group) {
 	time.Sleep(30 * second)
 	relays.ForEach(func(relay *Node) {
 		receipt, _ := relay.Client.Submit(network.Context(), client.Submission{Payload: []byte(relay.Name)}, 15*second)

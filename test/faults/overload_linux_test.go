@@ -91,7 +91,7 @@ func catchUpUnderLoad(downlinkKbits int, totalRate float64, channelsPerSender in
 
 // P5: a network below max_broadcast_rate stops rationing, whatever preceded that load.
 func TestRationingEndsBelowTheLimit(t *testing.T) {
-	smallLimit := Spec{Relays: 9, EditParameters: func(parameters *roster.Parameters) { parameters.MaxBroadcastRate = 100 }}
+	smallLimit := Spec{Relays: 9, EditParameters: limitRate(100)}
 	networktest.RunScenarios(t, []Scenario{
 		{Name: "BacklogWithRetriesAfter2Seconds", Spec: Spec{Relays: 12}, IsLong: true, Run: drainBacklog(2*second, 2)},
 		{Name: "BacklogWithRetriesAfter30Seconds", Spec: Spec{Relays: 12}, IsLong: true, Run: drainBacklog(30*second, 1)},
@@ -107,7 +107,7 @@ func TestRationingEndsBelowTheLimit(t *testing.T) {
 			refusedCount := len(tips.Select(networktest.StateRefused))
 			network.Check(refusedCount <= len(tips)/100, "%d of %d submissions were refused; expected at most 1%%", refusedCount, len(tips))
 		}},
-		{Name: "TwoBurstsOf22Feeds", Spec: Spec{Relays: 23, Desks: 1}, IsLong: true, Run: func(_ *Network, nodes Group) {
+		{Name: "TwoBurstsOf22Feeds", Spec: Spec{Relays: 23, Desks: 1, EditParameters: limitRate(300)}, IsLong: true, Run: func(_ *Network, nodes Group) {
 			causeRationing(nodes[1:23], 250)
 			causeRationing(nodes[1:23], 250)
 			nodes[1:23].Broadcast(feed)
@@ -135,11 +135,12 @@ func TestRationingEndsBelowTheLimit(t *testing.T) {
 			network.WaitUntil(70*second, "rationing ends", func() bool { return !isRationing(nodes) })
 			network.CheckNoError(nodes[0].Submit(feed).Err)
 		}},
-		{Name: "PendingFeedLeavesTokensForTips", Spec: Spec{Relays: 13}, IsLong: true, Run: func(network *Network, nodes Group) {
+		{Name: "PendingFeedLeavesTokensForTips", Spec: Spec{Relays: 13, EditParameters: limitRate(100)}, IsLong: true, Run: func(network *Network, nodes Group) {
 			time.Sleep(65 * second) // The desks stock tokens.
 			storeUnsent(nodes[12], 200, feed)
 			startRationing(nodes[1:11], 250)
 			nodes[12].Start()
+			network.Check(isRationing(nodes[12:]), "rationing has ended before the submissions")
 			var refusedCounts [2]int
 			for range 10 {
 				time.Sleep(2 * second)
@@ -152,6 +153,11 @@ func TestRationingEndsBelowTheLimit(t *testing.T) {
 			network.Check(refusedCounts[1] <= refusedCounts[0], "the desks without and with a feed lacked a token %v times", refusedCounts)
 		}},
 	})
+}
+
+// limitRate sets max_broadcast_rate. A desk releases only 20 public tips a second, so a few feeds cannot exceed the default.
+func limitRate(rate uint32) func(*roster.Parameters) {
+	return func(parameters *roster.Parameters) { parameters.MaxBroadcastRate = rate }
 }
 
 func isRationing(nodes Group) bool { return nodes[0].HasWarning("tokens_required") }

@@ -82,6 +82,13 @@ func (network *Network) RefuseConnections(sources, targets Group) {
 	network.AddRules(fmt.Sprintf("ct mark %s tcp dport %s reject with tcp reset", sourceIDs, targetPorts))
 }
 
+// BlockJoinService drops the packets from desks to the operator's join service, until Heal.
+func (network *Network) BlockJoinService(desks Group) {
+	network.Helper()
+	_, groupIDs := desks.formatSets()
+	network.AddRules(fmt.Sprintf("ct mark %s tcp dport %d drop", groupIDs, network.Operator.Port+1))
+}
+
 // Heal removes all rules of the firewall.
 func (network *Network) Heal() {
 	network.RunProgram("nft", "add table inet faults; delete table inet faults")

@@ -26,6 +26,8 @@ const (
 	DeliveryTimeout = 30 * time.Second
 	// SetupTimeout ends a wait for which nothing promises a duration.
 	SetupTimeout = 90 * time.Second
+	// PresentProgram is the command that RunTreecast implements.
+	PresentProgram = "treecast"
 
 	pollInterval = 100 * time.Millisecond
 	basePort     = 20000
@@ -45,6 +47,8 @@ type Spec struct {
 	// HasOperator builds the network of Relays and Desks with the operator's service and "join".
 	// The operator's node is then a further relay, and the only directory.
 	HasOperator bool
+	// Release is the commit of an earlier release whose program builds and runs a network with HasOperator.
+	Release string
 }
 
 // Network is a set of processes and the record of their clients. Its methods end the test at an error.
@@ -55,6 +59,8 @@ type Network struct {
 	Operator *Node
 	// EditNewConfig, if not nil, changes the configuration of each further desk before its first start.
 	EditNewConfig func(*config.Node)
+	// Program is the Node.Program of each further user.
+	Program string
 
 	ctx        context.Context
 	directory  string
@@ -73,7 +79,7 @@ type Network struct {
 
 func newNetwork(ctx context.Context, t *testing.T, directory string) *Network {
 	ctx, cancel := context.WithCancel(ctx)
-	network := &Network{T: t, ctx: ctx, directory: directory, nextPort: basePort}
+	network := &Network{T: t, Program: PresentProgram, ctx: ctx, directory: directory, nextPort: basePort}
 	t.Cleanup(func() {
 		cancel()
 		network.workers.Wait()
@@ -179,7 +185,7 @@ func (network *Network) RunScript(script string) string {
 func (network *Network) AppointDirectories(directories Group) {
 	network.Helper()
 	var members []roster.Index
-	arguments := []string{"operator", "directories", "appoint", "--wait", "1m"}
+	arguments := []string{"operator", "directories", "appoint", "--wait", "1m", network.GetOperatorKeyFlag()}
 	for _, node := range directories {
 		members, arguments = append(members, roster.Index(node.Index)), append(arguments, node.Name)
 	}

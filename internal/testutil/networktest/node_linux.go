@@ -30,6 +30,8 @@ type Node struct {
 	// Program and Service are the name and the arguments of the long-running command.
 	Program string
 	Service []string
+	// Wrapper precedes each command line, for example to enter another network namespace.
+	Wrapper []string
 
 	groupID     int
 	clockOffset time.Duration
@@ -40,7 +42,7 @@ type Node struct {
 }
 
 func (network *Network) newNode(name, home string, service ...string) *Node {
-	node := &Node{Network: network, Name: name, Home: home, Program: "treecast", Service: service, groupID: firstGroupID + network.nodeCount}
+	node := &Node{Network: network, Name: name, Home: home, Program: network.Program, Service: service, groupID: firstGroupID + network.nodeCount}
 	node.LogFile, node.faults = filepath.Join(home, "log"), map[fault]bool{faultStopped: true}
 	if network.nodeCount++; network.isIsolated {
 		node.markConnections()
@@ -56,10 +58,11 @@ func (network *Network) newNode(name, home string, service ...string) *Node {
 
 // NewCommand returns an unstarted treecast command of this user.
 func (node *Node) NewCommand(arguments ...string) *exec.Cmd {
-	return node.newProcess(append([]string{"treecast"}, arguments...))
+	return node.newProcess(append([]string{node.Program}, arguments...))
 }
 
 func (node *Node) newProcess(commandLine []string) *exec.Cmd {
+	commandLine = slices.Concat(node.Wrapper, commandLine)
 	command := exec.Command(commandLine[0], commandLine[1:]...)
 	command.Dir, command.SysProcAttr = node.Home, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.Env = []string{"HOME=" + node.Home, "GOMAXPROCS=1"}
@@ -136,6 +139,16 @@ func (node *Node) Restart() {
 	node.Start()
 }
 
+// Upgrade stops a running node, and launches it with the present program.
+func (node *Node) Upgrade() {
+	node.Network.Helper()
+	if node.IsRunning() {
+		node.Stop()
+	}
+	node.Program = PresentProgram
+	node.Launch()
+}
+
 // IsRunning reports whether the process exists, paused or not.
 func (node *Node) IsRunning() bool {
 	select {
@@ -151,8 +164,8 @@ func (node *Node) Terminate(signal syscall.Signal) int {
 	node.Network.Helper()
 	node.setFault(faultStopped, true)
 	_ = node.command.Process.Signal(signal) // It fails only if the process has exited.
-	if signal == syscall.SIGKILL {
-		node.StopInjection() // A traced process exits only when its tracer lets it.
+	if signal == syscall.SIGKILL && node.tracer != nil {
+		_ = node.tracer.Process.Kill() // A traced process exits only when its tracer lets it, and strace cannot detach from a zombie.
 	}
 	return node.WaitForExit()
 }

@@ -24,7 +24,7 @@ const gapTolerance = time.Second
 func (network *Network) CheckPromises() {
 	network.Helper()
 	network.StopLoads()
-	running := network.Nodes.Filter(func(node *Node) bool { return node.isResponsive() && node.Program == "treecast" })
+	running := network.Nodes.Filter((*Node).isResponsive)
 	running.WaitUntilReady(SetupTimeout)
 	tips := network.ListTips(time.Time{})
 	network.WaitUntilSettled(SetupTimeout, slices.DeleteFunc(slices.Clone(tips), func(tip *Tip) bool { return !slices.Contains(running, tip.Sender) })...)

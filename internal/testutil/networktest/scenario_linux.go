@@ -30,6 +30,8 @@ type Scenario struct {
 	Spec Spec
 	// IsLong: the scenario runs only with the flag -long.
 	IsLong bool
+	// RunsAlone: the scenario needs more cores than its Spec shows, and takes the whole of the flag -nodes.
+	RunsAlone bool
 	// KnownBug names the entry in journal/bugs for which the scenario is expected to fail, with output that matches the pattern KnownFailure.
 	KnownBug, KnownFailure string
 	// IsIntermittent: KnownBug shows only in some runs, so a pass is no sign of a fix.
@@ -65,11 +67,19 @@ func (scenario Scenario) runTest(t *testing.T) {
 	if err := checkEnvironment(); err != nil {
 		t.Skip(err)
 	}
-	defer reserveNodes(scenario.Spec.Relays + scenario.Spec.Desks)()
+	directory := t.TempDir()
+	if scenario.Spec.Release != "" {
+		buildRelease(t, scenario.Spec.Release, getReleasePath(directory))
+	}
+	nodeCount := max(scenario.Spec.Relays+scenario.Spec.Desks, 1)
+	if scenario.RunsAlone {
+		nodeCount = *maxNodeCount
+	}
+	defer reserveNodes(nodeCount)()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	command := exec.CommandContext(t.Context(), "unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child",
 		os.Args[0], "-test.v", "-test.timeout=30m", "-test.run="+pattern)
-	command.Env = append(os.Environ(), isolationVariable+"="+t.TempDir(), "GOMAXPROCS=2")
+	command.Env = append(os.Environ(), isolationVariable+"="+directory, "GOMAXPROCS=2")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := command.CombinedOutput()
 	t.Logf("%s", regexp.MustCompile(`(?m)^(=== |--- |PASS|FAIL).*\n`).ReplaceAll(output, nil))
@@ -85,6 +95,9 @@ func (scenario Scenario) runTest(t *testing.T) {
 func (scenario Scenario) runIsolated(t *testing.T, directory string) {
 	network := newNetwork(t.Context(), t, directory)
 	network.isIsolated = true
+	if scenario.Spec.Release != "" {
+		network.Program = getReleasePath(directory)
+	}
 	// Syncs on a tmpfs are instant, so that concurrent scenarios do not delay each other.
 	network.RunScript("ip link set lo up; mount -t tmpfs tmpfs " + directory)
 	network.start(scenario.Spec)
