@@ -196,7 +196,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
 - [`operator init` replaced an existing operator key](init-overwrites-operator-key.md)
 - [Keys of inline faults were not validated](inline-fault-keys-are-ignored.md)
-- [Two schedules of a feed fail in some runs](intermittent-feed-failures.md)
+- [Two schedules of a feed failed in some runs](intermittent-feed-failures.md)
 - [An outage during a catch-up buried the tips from that outage](interrupted-catch-up-buries-tips.md)
 - [An interrupted `tail` could leave half a line](interrupted-tail-cuts-line.md)
 - [Invented keys used up a node's reads and its rate for recoveries](invented-keys-slow-recovery.md)

@@ -85,11 +85,16 @@ func (inbox *Inbox) ListEntries(after uint64) []*Entry {
 }
 
 // ReadEntry returns an entry's message, or nil if the node no longer has it. An error means that the answer is unknown for now.
+// A message that the log has lost leaves the pool, so that its sender or a neighbor supplies it again. Nobody repeats a void one.
 func (inbox *Inbox) ReadEntry(entry *Entry) (*message.Message, error) {
 	if entry.body != nil || !entry.isDelivered {
 		return entry.body, nil
 	}
-	return inbox.Log.ReadMessage(entry.position)
+	body, err := inbox.Log.ReadMessage(entry.position)
+	if body == nil && err == nil && entry.IsPooled() && !inbox.mayBeVoid(entry) {
+		inbox.dropForRepeat(entry)
+	}
+	return body, err
 }
 
 // ReadLogged is ReadEntry for any version of a delivered message.

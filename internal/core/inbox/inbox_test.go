@@ -342,3 +342,24 @@ func TestChainTimeReplacesAWrongClock(t *testing.T) {
 		t.Errorf("the append time is %d; expected %d", appendTime, headTime)
 	}
 }
+
+// damagedLog has lost the body of every message.
+type damagedLog struct{ inbox.Log }
+
+func (damagedLog) ReadMessage(inbox.Position) (*message.Message, error) { return nil, nil }
+
+func TestUnreadableEntryLeavesThePoolAndIsReplacedByARepeat(t *testing.T) {
+	d := newDesk(t)
+	sent := d.newChannel().Sign(hour, "tip")
+	d.add(sent)
+	d.Log = damagedLog{d.Log}
+	short := d.GetKey(sent.Fingerprint()).Short
+	if served, _ := d.ReadEntry(d.FindPooled(short)); served != nil || d.IsPooled(sent.ID()) {
+		t.Fatal("a message that the node cannot serve is still pooled")
+	}
+	d.add(sent)
+	if served, _ := d.ReadEntry(d.FindPooled(short)); served != sent {
+		t.Error("the repeat is not served")
+	}
+	d.assertLog(sent)
+}

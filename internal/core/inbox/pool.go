@@ -162,9 +162,7 @@ func (inbox *Inbox) applyTokenMode() {
 	if p.areTokensEnforced = inbox.GetTokenMode(inbox.now) == chain.TokensEnforced; p.areTokensEnforced && !wereEnforced {
 		for _, entry := range p.queue {
 			if entry.IsPooled() && entry.Token == 0 {
-				if inbox.dropPooled(entry); entry.isDelivered {
-					inbox.migrated.Offered.Remove(inbox.getEntryRange(entry.position)) // No sender repeats it.
-				}
+				inbox.dropForRepeat(entry)
 			}
 		}
 	}
@@ -247,6 +245,13 @@ func (inbox *Inbox) dropPooled(entry *Entry) {
 	inbox.Counters.Increment(counter.PoolEntryDropped)
 	if entry.body = nil; entry.isDelivered {
 		inbox.earlyKeys.add(inbox.GetKey(entry.Fingerprint).Short, EarlyKey{Fingerprint: entry.Fingerprint, Position: entry.position})
+	}
+}
+
+// dropForRepeat removes an entry that can be listed only if it is added again.
+func (inbox *Inbox) dropForRepeat(entry *Entry) {
+	if inbox.dropPooled(entry); entry.isDelivered {
+		inbox.migrated.Offered.Remove(inbox.getEntryRange(entry.position)) // No sender repeats a migrated message.
 	}
 }
 

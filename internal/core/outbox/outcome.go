@@ -121,9 +121,14 @@ func (outbox *Outbox) mayBeForgotten(pending *entry) bool {
 		pending.Message.Hour()+outbox.Inbox.GetRenewalSpan() < outbox.Inbox.Chain.Head().FirstOpenHour
 }
 
-// failInGap fails a broadcast that is probably listed, so its successors go on.
+// failInGap fails a broadcast that is probably listed, so its successors go on. Its channel
+// stays open if the listing is known, or the outcome of a pending successor will show it.
 func (outbox *Outbox) failInGap(pending *entry) {
-	outbox.endChannel(pending.Receipt.Tag, endFailure)
+	outbox.amendChannel(pending.Receipt.Tag, func(channel *Channel) {
+		if channel.Listed.Sequence == 0 || pending.Search.Result != SearchListed && channel.Last.Sequence == pending.Receipt.Sequence {
+			channel.eraseKey(endFailure)
+		}
+	})
 	outbox.finishBroadcast(pending, StateFailed)
 }
 

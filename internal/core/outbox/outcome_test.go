@@ -632,3 +632,23 @@ func TestBroadcastThatKeepsLeavingThePoolAfterAGapFails(t *testing.T) {
 	}
 	f.assertState(sent, outbox.StateFailed)
 }
+
+func TestChannelOutlastsAFailureInAGapIfASuccessorIsPending(t *testing.T) {
+	for _, isListedInGap := range []bool{true, false} {
+		f := newFixture(t)
+		feed := outbox.Submission{Payload: tip, Channel: "a", IsUnlimited: true}
+		f.assertAcceptedOnReturn(f.submitMany(feed, 1)[0])
+		failed := f.submitMany(feed, 1)[0]
+		f.runUntil(f.round + burstSize)
+		successor := f.submitMany(feed, 1)[0]
+		if f.restart(); isListedInGap {
+			f.signCheckpoint(failed)
+		}
+		f.skipHistory()
+		f.runUntil(f.round + decisionRound)
+		f.assertState(failed, outbox.StateFailed)
+		f.publishCheckpoint(failed)
+		f.assertAcceptedOnReturn(successor)
+		f.assertContinuesAfter(successor)
+	}
+}

@@ -191,8 +191,10 @@ func (outbox *Outbox) scanListings(checkpoint *chain.Checkpoint) {
 	outbox.scanner.scanned.Add(checkpoint.Listed)
 	for index, listing := range checkpoint.Listings {
 		position := checkpoint.Listed.First + chain.Position(index)
-		if own := outbox.entriesByID[listing.ID]; own != nil && !own.isFinal() {
-			own.Search = Search{SearchListed, position}
+		if own := outbox.entriesByID[listing.ID]; own != nil {
+			if !own.isFinal() {
+				own.Search = Search{SearchListed, position}
+			}
 			outbox.recordChannelListing(own.Receipt.Tag, ChannelListing{own.Receipt.Sequence, position}, checkpoint)
 		} else if accepted, exists := outbox.unlocated[listing.ID]; exists {
 			delete(outbox.unlocated, listing.ID)
