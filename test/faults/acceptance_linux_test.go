@@ -106,8 +106,10 @@ var senderOutages = []Scenario{
 	{Name: "UnsentFeedAndReadErrors", Spec: Spec{Relays: 6}, Run: func(network *Network, nodes Group) {
 		sender := nodes[5]
 		nodes[1].BroadcastMany(15, feed)
-		tips := storeUnsent(sender, 250, feed)
 		network.CutOff(sender)
+		tips := append(Tips{sender.Store(feed)}, storeBurst(sender, 249, feed)...)
+		sender.WaitForTips(deliveryTimeout, tips[0]) // The next process must read that one from its log.
+		sender.Stop()
 		sender.Launch()
 		sender.WaitForAPI()
 		sender.Inject(failingReads, sender.FindFiles(segmentFiles)...)
@@ -115,7 +117,7 @@ var senderOutages = []Scenario{
 		time.Sleep(40 * second)
 		sender.StopInjection()
 		network.WaitUntilAccepted(100*second, tips...)
-	}, KnownBug: "intermittent-feed-failures", KnownFailure: "(?s)250 of 250 tips are not settled.*node 5 has ready=true, 250 pending tips", IsIntermittent: true},
+	}},
 	{Name: "UnsentFeedAndReadErrorsAndRestart", Spec: Spec{Relays: 10}, Run: func(network *Network, nodes Group) {
 		sender := nodes[3]
 		nodes[0].Broadcast(single)
@@ -182,7 +184,7 @@ var senderOutages = []Scenario{
 		network.Heal()
 		nodes[9].WaitUntilReady(minute)
 		network.WaitUntilAccepted(90*second, nodes[9].Store(feed))
-	}, KnownBug: "intermittent-feed-failures", KnownFailure: "node 9 has not stored a tip: channel_exhausted", IsIntermittent: true},
+	}},
 	{Name: "EndedFeedAndRestart", Spec: Spec{Relays: 10}, Run: func(network *Network, nodes Group) {
 		sender, last := nodes[3], feed
 		last.IsLast = true

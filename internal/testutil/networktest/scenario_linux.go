@@ -34,8 +34,6 @@ type Scenario struct {
 	RunsAlone bool
 	// KnownBug names the entry in journal/bugs for which the scenario is expected to fail, with output that matches the pattern KnownFailure.
 	KnownBug, KnownFailure string
-	// IsIntermittent: KnownBug shows only in some runs, so a pass is no sign of a fix.
-	IsIntermittent bool
 	// Run gets a ready network. Network.CheckPromises follows it.
 	Run func(network *Network, nodes Group)
 }
@@ -84,7 +82,6 @@ func (scenario Scenario) runTest(t *testing.T) {
 	output, err := command.CombinedOutput()
 	t.Logf("%s", regexp.MustCompile(`(?m)^(=== |--- |PASS|FAIL).*\n`).ReplaceAll(output, nil))
 	switch {
-	case err == nil && scenario.IsIntermittent:
 	case scenario.KnownBug != "" && (err == nil || scenario.isKnownFailure(output)):
 		knownbug.ExpectFailure(t, scenario.KnownBug, err)
 	case err != nil:
