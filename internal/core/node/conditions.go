@@ -61,7 +61,7 @@ func (node *Node) updateConditions(now clock.Local) {
 		conditions.ThresholdLoad = 100 * node.meter.GetRate() / (float64(parameters.MaxBroadcastRate) * float64(parameters.TokenThresholdPercent))
 	}
 	if obstacle, exists := node.findObstacle(); exists {
-		conditions.NotReadyReason = obstacle.Message
+		conditions.NotReadyReason, conditions.IsRevoked = obstacle.Message, obstacle == warningRevoked
 	}
 	if node.prober.IsTooDistant() {
 		conditions.NoTreeReason = tooDistantReason

@@ -89,7 +89,7 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 			return Channel{}, outbox.confirmRefusal(submission, err)
 		}
 		if outbox.isUnchecked(channel) {
-			return Channel{}, &BusyError{CheckingChannelsReason, busyRetryDelay}
+			return Channel{}, outbox.newUnreadyError(CheckingChannelsReason)
 		}
 		if exists {
 			return channel, nil
@@ -135,7 +135,7 @@ func (outbox *Outbox) checkChannel(submission Submission, channel Channel, exist
 func (outbox *Outbox) confirmRefusal(submission Submission, refusal error) error {
 	stored, exists := findNamedChannel(outbox.writer.storedChannels, outbox.writer.storedNames, submission.Channel)
 	if outbox.checkChannel(submission, stored, exists) == nil {
-		return &BusyError{"an earlier request for this channel is still being stored", writeRetryDelay}
+		return &BusyError{Reason: "an earlier request for this channel is still being stored", RetryAfter: writeRetryDelay}
 	}
 	return refusal
 }

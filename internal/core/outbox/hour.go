@@ -122,7 +122,7 @@ func (outbox *Outbox) HasDeferred() bool {
 func (outbox *Outbox) checkDeferral(channel Channel) error {
 	for _, waiting := range outbox.entries {
 		if waiting.Receipt.Tag == channel.Tag && outbox.isDeferred(waiting) {
-			return &BusyError{DeferralReason, waiting.deferredUntil.Sub(outbox.tickedAt)}
+			return &BusyError{Reason: DeferralReason, RetryAfter: waiting.deferredUntil.Sub(outbox.tickedAt)}
 		}
 	}
 	return nil

@@ -81,7 +81,7 @@ func (outbox *Outbox) checkSplits(channel Channel) error {
 		}
 	}
 	if !channel.IsUnlimited && attemptCount*outbox.meanSplitShare >= minSplitShare && attemptCount*outbox.estimateSplitBits() >= outbox.getBalance(channel) {
-		return &BusyError{"the directory's lists of relays arrive late, so this channel sends few broadcasts at a time", busyRetryDelay}
+		return &BusyError{Reason: "the directory's lists of relays arrive late, so this channel sends few broadcasts at a time", RetryAfter: busyRetryDelay}
 	}
 	return nil
 }

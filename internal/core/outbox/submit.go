@@ -22,6 +22,10 @@ const (
 	maxReturnedCount = 1 << 14
 	// busyRetryDelay is suggested when the cause of busy has no known end.
 	busyRetryDelay = 2 * time.Second
+	// maxStartDuration covers an ordinary start with its check of the channels. It bounds the wait of a
+	// submission, which the driver repeats every startRetryDelay.
+	maxStartDuration = 20 * time.Second
+	startRetryDelay  = 250 * time.Millisecond
 )
 
 // Submit signs a submission and stages it for the next write. A repeated
@@ -143,7 +147,7 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 	var reason string
 	switch conditions, needsToken := outbox.conditions, outbox.conditions.areTokensRequired(); {
 	case !conditions.isReady():
-		reason = conditions.NotReadyReason
+		return outbox.newUnreadyError(conditions.NotReadyReason)
 	case conditions.NoTreeReason != "" && !channel.IsPublic:
 		reason = conditions.NoTreeReason
 	case outbox.isQueueFull(channel.IsPublic):
@@ -161,7 +165,15 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 	default:
 		return nil
 	}
-	return &BusyError{reason, busyRetryDelay}
+	return &BusyError{Reason: reason, RetryAfter: busyRetryDelay}
+}
+
+// newUnreadyError returns the *BusyError for a reason that every start has.
+func (outbox *Outbox) newUnreadyError(reason string) error {
+	if outbox.tickedAt < outbox.check.startedAt.Add(maxStartDuration) && !outbox.conditions.IsRevoked {
+		return &BusyError{Reason: reason, RetryAfter: startRetryDelay, IsStarting: true}
+	}
+	return &BusyError{Reason: reason, RetryAfter: busyRetryDelay}
 }
 
 // isQueueFull counts public and other broadcasts apart, so that a refusal of one kind shows nothing of the other.

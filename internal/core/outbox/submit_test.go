@@ -184,3 +184,18 @@ func TestRefusalNamesTheOneCauseOfAChannelsEnd(t *testing.T) {
 	f.spendBudget(f.submit("d").Tag(), 0)
 	f.assertEnded("d", "budget")
 }
+
+func TestSubmissionAwaitsReadinessOnlyJustAfterAStart(t *testing.T) {
+	for _, test := range []struct {
+		round                 int
+		isRevoked, isStarting bool
+	}{{0, false, true}, {19, false, true}, {20, false, false}, {1, true, false}} {
+		f := newFixture(t)
+		f.SetConditions(outbox.Conditions{NotReadyReason: "no majority", IsRevoked: test.isRevoked})
+		f.runUntil(test.round)
+		_, err := f.Submit(f.getTime().Network, outbox.Submission{Payload: tip})
+		if busyErr, isBusy := errors.AsType[*outbox.BusyError](err); !isBusy || busyErr.IsStarting != test.isStarting {
+			t.Errorf("%+v: Submit returned %#v", test, err)
+		}
+	}
+}

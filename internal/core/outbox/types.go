@@ -127,6 +127,8 @@ const CheckingChannelsReason = "this node is checking that its stored channels a
 type BusyError struct {
 	Reason     string
 	RetryAfter time.Duration
+	// IsStarting: only the node's start is in the way, so the driver repeats the submission after RetryAfter instead of refusing it.
+	IsStarting bool
 }
 
 func (err *BusyError) Error() string { return fmt.Sprintf("busy: %s", err.Reason) }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"treecast/client"
@@ -49,8 +49,8 @@ type backend struct {
 	rewriteOutbox func(context.Context) error
 	// fail stops the daemon with an error.
 	fail func(error)
-	// lastTurn is closed when the latest submission that waits in confirmTime has reached the core.
-	lastTurn atomic.Pointer[chan struct{}]
+	// lastTurns has, for each channel name with an unanswered submission, a chan that is closed once the core has answered the latest.
+	lastTurns sync.Map
 	// isClosed refuses further calls of the core. The driver's mutex guards it.
 	isClosed bool
 }
@@ -58,21 +58,7 @@ type backend struct {
 // Submit implements api.Backend. At shutdown, ctx ends after the last outbox write.
 func (backend *backend) Submit(ctx context.Context, submission outbox.Submission, storeDeadline time.Time, timeout time.Duration) (outbox.Receipt, error) {
 	driver := backend.driver
-	var receipt outbox.Receipt
-	var updates chan outbox.Receipt
-	isTimeConfirmed, endTurn := backend.confirmTime(submission)
-	err := backend.callCore(func(now clock.Local) (err error) {
-		// The check is under the driver's mutex, so that no key is erased between it and the lookup.
-		isLookup := submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
-		submission.IsLookup = isLookup || !isTimeConfirmed
-		if receipt, err = driver.core.Submit(now, submission); err == nil {
-			updates = driver.watchers.add(receipt.ID)
-		} else if errors.Is(err, outbox.ErrUnknownKey) && !isLookup {
-			err = errTimeUnconfirmed
-		}
-		return backend.addCause(now, err)
-	})
-	endTurn()
+	receipt, updates, err := backend.stageInOrder(submission, storeDeadline)
 	if err != nil {
 		return outbox.Receipt{}, err
 	}
@@ -132,7 +118,7 @@ func (backend *backend) isRevoked() bool {
 // addCause extends the busy answer of a node that cannot work by its diagnosis.
 func (backend *backend) addCause(now clock.Local, err error) error {
 	busyErr, isBusy := errors.AsType[*outbox.BusyError](err)
-	if !isBusy {
+	if !isBusy || busyErr.IsStarting {
 		return err
 	}
 	status := backend.driver.core.GetStatus(now)

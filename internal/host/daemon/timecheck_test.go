@@ -82,3 +82,37 @@ func TestWaitForProbesNeitherCancelsNorReordersSubmissions(t *testing.T) {
 		})
 	})
 }
+
+// startingCore is an orderingCore whose named channels are unchecked while isChecking.
+type startingCore struct {
+	orderingCore
+	isChecking bool
+}
+
+func (core *startingCore) Submit(now clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
+	if core.isChecking && submission.Channel != "" {
+		return outbox.Receipt{}, &outbox.BusyError{RetryAfter: 100 * time.Millisecond, IsStarting: true}
+	}
+	return core.orderingCore.Submit(now, submission)
+}
+
+func TestSubmissionsAwaitTheStartInTheOrderOfTheirChannel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, backend, scripted := startBackend(t, nil)
+		core := &startingCore{orderingCore{probingCore: probingCore{scripted, 0}}, true}
+		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
+		for index, channel := range []string{"a", "a", "", "a"} {
+			go func() {
+				_, _ = backend.Submit(ctx, outbox.Submission{Payload: []byte{'0' + byte(index)}, Channel: channel}, time.Time{}, 0)
+			}()
+			time.Sleep(30 * time.Millisecond)
+		}
+		backend.driver.runEvent(func(clock.Local) { core.isChecking = false })
+		time.Sleep(time.Second)
+		backend.driver.runEvent(func(clock.Local) {
+			if expected := "2013"; string(core.payloads) != expected {
+				t.Errorf("the core got %q; expected %q", core.payloads, expected)
+			}
+		})
+	})
+}

@@ -21,7 +21,9 @@ type application struct {
 	// cursor is the next log entry to read.
 	cursor inbox.Position
 	// open holds the submissions without a final state, in the order of submission.
-	open     []openSubmission
+	open []openSubmission
+	// waiting holds the numbers of the submissions that await the node's start, as they do in the daemon.
+	waiting  []int
 	failures []string
 	// networkTimeLag is the most that the node's network time was behind true time at a gap.
 	networkTimeLag time.Duration
@@ -64,7 +66,16 @@ func (peer *peer) submit(number int, submittedHour message.Hour) {
 	submission := peer.simulation.plan.BuildSubmission(number)
 	submission.IdempotencyKey = strconv.Itoa(number)
 	submission.Channel = peer.simulation.channelNames.ResolveName(submission.Channel)
-	if receipt, err := peer.core.Submit(peer.getLocalTime(), submission); err != nil {
+	if peer.isChannelWaiting(number) {
+		peer.application.waiting = append(peer.application.waiting, number)
+		return
+	}
+	receipt, err := peer.core.Submit(peer.getLocalTime(), submission)
+	if busyErr, isBusy := errors.AsType[*outbox.BusyError](err); isBusy && busyErr.IsStarting {
+		if peer.application.waiting = append(peer.application.waiting, number); len(peer.application.waiting) == 1 {
+			peer.setTimer(peer.now+busyErr.RetryAfter, event{kind: eventResubmit})
+		}
+	} else if err != nil {
 		peer.simulation.checker.RecordRefusal(number, peer.now, classifyRefusal(err))
 		if errors.Is(err, outbox.ErrChannelExhausted) && peer.simulation.plan.IsBudgetEnd(number, 0) {
 			peer.simulation.channelNames.RecordEnd(submission.Channel)
@@ -75,6 +86,26 @@ func (peer *peer) submit(number int, submittedHour message.Hour) {
 		peer.handleReceipt(receipt)
 	}
 	peer.applyActions()
+}
+
+// isChannelWaiting reports whether a waiting submission has the same channel as number.
+func (peer *peer) isChannelWaiting(number int) bool {
+	submissions := peer.simulation.plan.Submissions
+	return slices.ContainsFunc(peer.application.waiting, func(earlier int) bool { return submissions[earlier].Channel == submissions[number].Channel })
+}
+
+// submitWaiting repeats the waiting submissions. Those of a node that has stopped meanwhile count as refused.
+func (peer *peer) submitWaiting() {
+	waiting := peer.application.waiting
+	peer.application.waiting = nil
+	for _, number := range waiting {
+		if peer.isRunning() {
+			peer.submit(number, message.GetHour(peer.getStatus().Time.Network))
+		} else {
+			peer.simulation.checker.RecordRefusal(number, peer.now, checker.RefusalBusy)
+			peer.scheduleSuccessor(number)
+		}
+	}
 }
 
 func classifyRefusal(err error) checker.Refusal {

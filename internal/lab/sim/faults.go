@@ -27,6 +27,8 @@ func (peer *peer) handleHostTimer(timer *event) {
 		peer.applyPlannedEvent(timer.number)
 	case eventSubmit:
 		peer.submitPlanned(int(timer.number))
+	case eventResubmit:
+		peer.submitWaiting()
 	case eventKill:
 		peer.disk.isErased = peer.disk.isErased || plan.Submissions[timer.number].Kill.Disk == scenario.DiskEmpty
 		peer.crash(true)

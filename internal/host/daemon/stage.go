@@ -1,0 +1,61 @@
+package daemon
+
+import (
+	"errors"
+	"time"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
+)
+
+// stageInOrder passes submission to the core after the earlier ones of its channel, and repeats that while the
+// node is starting. It has no context, because closing a connection does not cancel its broadcast.
+func (backend *backend) stageInOrder(submission outbox.Submission, storeDeadline time.Time) (outbox.Receipt, chan outbox.Receipt, error) {
+	var requestedAt clock.Local
+	_ = backend.callCore(func(now clock.Local) error { // stageSubmission has the same error.
+		requestedAt = now
+		return nil
+	})
+	if !submission.IsLookup {
+		defer backend.waitForTurn(submission.Channel)()
+	}
+	for {
+		receipt, updates, err := backend.stageSubmission(submission, requestedAt, storeDeadline)
+		busyErr, isBusy := errors.AsType[*outbox.BusyError](err)
+		if !isBusy || !busyErr.IsStarting {
+			return receipt, updates, err
+		}
+		time.Sleep(busyErr.RetryAfter)
+	}
+}
+
+// waitForTurn returns once endTurn of every earlier call for channel has been called.
+func (backend *backend) waitForTurn(channel string) (endTurn func()) {
+	turn := make(chan struct{})
+	if previousTurn, exists := backend.lastTurns.Swap(channel, turn); exists {
+		<-previousTurn.(chan struct{})
+	}
+	return func() {
+		backend.lastTurns.CompareAndDelete(channel, turn)
+		close(turn)
+	}
+}
+
+// stageSubmission makes one call of the core. updates gets the later states of the receipt.
+func (backend *backend) stageSubmission(
+	submission outbox.Submission, requestedAt clock.Local, storeDeadline time.Time,
+) (receipt outbox.Receipt, updates chan outbox.Receipt, err error) {
+	driver, isTimeConfirmed := backend.driver, backend.confirmTime(submission, requestedAt)
+	err = backend.callCore(func(now clock.Local) (err error) {
+		// The check is under the driver's mutex, so that no key is erased between it and the lookup.
+		isLookup := submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
+		submission.IsLookup = isLookup || !isTimeConfirmed
+		if receipt, err = driver.core.Submit(now, submission); err == nil {
+			updates = driver.watchers.add(receipt.ID)
+		} else if errors.Is(err, outbox.ErrUnknownKey) && !isLookup {
+			err = errTimeUnconfirmed
+		}
+		return backend.addCause(now, err)
+	})
+	return receipt, updates, err
+}
