@@ -2,3 +2,22 @@
 
 **Question.** What do 180 nodes cost an 8-core host, packets and disk included? One machine cannot answer that: on loopback, TCP has no limit on its segments and no tunnel takes CPU time.
 The answer sizes the larger runs. Five hosts are the fewest that hold 1,000 members at that density, below which a network has other parameters.
+
+**Method.** 1,000 members on five virtual machines with 8 EPYC cores, at commit 783b3aff. 20% dropped and 10% were offline, and uniform senders submitted single tips of 4,096 bytes, 20 s at each rate.
+The hosts' interfaces had an MTU of 60,000 and no segmentation offload, and their tunnels used the hosts' cores. Each half of the table is one run, and the host's figures are from one of the five.
+
+| Tips/s | Segments of 1,220 bytes: p99 to 99% | Nodes' cores | Tunnel's cores | Packets received per second | Without that limit: p99 | Nodes' cores | Tunnel's cores | Packets |
+|---|---|---|---|---|---|---|---|---|
+| 0 | | 1.6 | 0.4 | 25,000 | | 1.5 | 0.4 | 24,000 |
+| 25 | 4.8 s | 3.6 | 0.6 | 54,000 | 4.7 s | 3.6 | 0.6 | 42,000 |
+| 50 | 7.6 s | 3.7 | 0.7 | 69,000 | 4.9 s | 3.2 | 0.6 | 43,000 |
+| 100 | 34 s | 4.5 | 0.9 | 86,000 | 12.9 s | 3.6 | 0.7 | 46,000 |
+| 150 | 40 s | 4.3 | 1.0 | 100,000 | 12.3 s | 4.4 | 0.6 | 45,000 |
+
+With the limit, the tunnel's one thread saturated at 100,000 packets a second and dropped up to 8,000. Six tips were still pending 30 s after the load, which the checker reports under P5. The other run had no violation.
+Other processes and the kernel's threads took 0.5 to 1.3 cores, and the hypervisor up to 1.9.
+
+**Most of a loaded node's cost is fixed.** It is 0.85% of a core when idle, about 1.9% at 25/s and 2.4% at 150/s, because frames, checkpoints, polls and syncs come per round and not per tip.
+
+**Decision.** The limit protects against routers that drop large packets silently, so it no longer applies within the subnet of an interface with jumbo frames. Paths across the Internet keep it, and gain nothing.
+Probing each path would save them 16% of the packets, but cost a timeout per link behind such a router, and was not built.

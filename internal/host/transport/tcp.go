@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -17,7 +19,14 @@ const MaxSegmentSize = datagram.PathMTU - 40 - 20
 // ListenTCP listens on address, with MaxSegmentSize and without keep-alive probes. It
 // retries for a moment if the port is in use, until ctx ends.
 func ListenTCP(ctx context.Context, address netip.AddrPort) (*net.TCPListener, error) {
-	config := net.ListenConfig{KeepAlive: -1, Control: configureTCP}
+	return listenTCPAs(ctx, address, address)
+}
+
+// listenTCPAs is ListenTCP for a listener that its peers dial at advertised.
+func listenTCPAs(ctx context.Context, address, advertised netip.AddrPort) (*net.TCPListener, error) {
+	config := net.ListenConfig{KeepAlive: -1, Control: func(network, _ string, raw syscall.RawConn) error {
+		return configureTCP(network, advertised.String(), raw)
+	}}
 	config.SetMultipathTCP(false)
 	return retryBind(ctx, func() (*net.TCPListener, error) {
 		listener, err := config.Listen(ctx, "tcp", net.TCPAddrFromAddrPort(address).String())
@@ -36,8 +45,35 @@ func NewDialer(timeout time.Duration) *net.Dialer {
 // configureTCP runs before the handshake, which announces the segment size to the other
 // end. One end that supports the option therefore limits both directions.
 func configureTCP(network, address string, raw syscall.RawConn) error {
-	if parsed, _ := netip.ParseAddrPort(address); parsed.Addr().IsLoopback() {
+	if parsed, _ := netip.ParseAddrPort(address); parsed.Addr().IsLoopback() || getJumboSubnets().contains(parsed.Addr()) {
 		return nil
 	}
 	return raw.Control(func(socket uintptr) { limitSegmentSize(socket, network) })
+}
+
+const ethernetMTU = 1500
+
+// jumboSubnets are those of the interfaces whose MTU exceeds ethernetMTU. No router lies on a path within
+// one, and MaxSegmentSize would multiply its packets (journal/host-capacity.md).
+type jumboSubnets []netip.Prefix
+
+var getJumboSubnets = sync.OnceValue(func() jumboSubnets {
+	devices, _ := net.Interfaces() // Without them, every connection keeps the limit.
+	return listJumboSubnets(devices)
+})
+
+func listJumboSubnets(devices []net.Interface) (subnets jumboSubnets) {
+	for _, device := range devices {
+		addresses, _ := device.Addrs()
+		for _, address := range addresses {
+			if subnet, err := netip.ParsePrefix(address.String()); err == nil && device.MTU > ethernetMTU {
+				subnets = append(subnets, subnet)
+			}
+		}
+	}
+	return subnets
+}
+
+func (subnets jumboSubnets) contains(ip netip.Addr) bool {
+	return slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
 }

@@ -95,7 +95,7 @@ func Listen(ctx context.Context, config Config) (*Transport, error) {
 		return nil, fmt.Errorf("set up the peer socket: %w", err)
 	}
 	if self.IsRelay {
-		if transport.listener, err = ListenTCP(ctx, address); err != nil {
+		if transport.listener, err = listenTCPAs(ctx, address, self.Address); err != nil {
 			transport.packets.close()
 			return nil, fmt.Errorf("bind the peer address: %w", err)
 		}
