@@ -10,14 +10,23 @@ const (
 	FrameMagic       = "\xffTCfrm1\xfe"
 	FrameTrailerSize = 2*ed25519.SignatureSize + len(FrameMagic)
 
+	FrameKindTip        = 1
 	FrameKindCorrection = 2
 	FrameKindRetraction = 3
+	FrameKindReply      = 4
 )
 
 // ClaimsAmendment reports whether the payload ends like a correction or a retraction. Any sender can make it do so.
 func (message *Message) ClaimsAmendment() bool {
+	kind := message.GetClaimedFrameKind()
+	return kind == FrameKindCorrection || kind == FrameKindRetraction
+}
+
+// GetClaimedFrameKind returns 0 unless the payload ends like a frame.
+func (message *Message) GetClaimedFrameKind() uint8 {
 	payload := message.Payload()
-	kindOffset := len(payload) - FrameTrailerSize - 1
-	return kindOffset >= 0 && bytes.HasSuffix(payload, []byte(FrameMagic)) &&
-		(payload[kindOffset] == FrameKindCorrection || payload[kindOffset] == FrameKindRetraction)
+	if len(payload) <= FrameTrailerSize || !bytes.HasSuffix(payload, []byte(FrameMagic)) {
+		return 0
+	}
+	return payload[len(payload)-FrameTrailerSize-1]
 }

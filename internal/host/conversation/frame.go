@@ -26,11 +26,11 @@ const (
 type frameKind uint8
 
 const (
-	frameTip        frameKind = 1
+	frameTip        frameKind = message.FrameKindTip
 	frameCorrection frameKind = message.FrameKindCorrection
 	frameRetraction frameKind = message.FrameKindRetraction
 	// frameSealed is a question or an answer. Its author key is used once.
-	frameSealed frameKind = 4
+	frameSealed frameKind = message.FrameKindReply
 )
 
 type authorKey [ed25519.PublicKeySize]byte

@@ -14,6 +14,9 @@ func (plan *Plan) BuildPayload(number int) []byte {
 	payload := make([]byte, plan.Submissions[number].PayloadSize)
 	_, _ = plan.newSource("payload", number).Read(payload) // ChaCha8.Read never fails
 	binary.BigEndian.PutUint32(payload, uint32(number))
+	if frameKind := plan.Submissions[number].FrameKind; frameKind != 0 {
+		writeFrameTrailer(payload, frameKind)
+	}
 	return payload
 }
 

@@ -82,6 +82,10 @@ type Submission struct {
 	Channel     int
 	IsUnlimited bool
 	IsPublic    bool
+	// FrameKind is 0 for an ordinary tip, or one of package message's kinds.
+	FrameKind uint8
+	// Conversation is 0, or a number that a tip shares with its answer and amendments.
+	Conversation int
 	// IsChained: the driver submits this at At or when the submission that names it
 	// as Next has been accepted, refused, failed or skipped, whichever is later.
 	IsChained bool
@@ -133,7 +137,7 @@ func (plan *Plan) IsBudgetEnd(number int, sequence uint32) bool {
 // BuildSubmission returns the request for the submission with this number.
 func (plan *Plan) BuildSubmission(number int) outbox.Submission {
 	planned := plan.Submissions[number]
-	submission := outbox.Submission{Payload: plan.BuildPayload(number), IsUnlimited: planned.IsUnlimited}
+	submission := outbox.Submission{Payload: plan.BuildPayload(number), IsUnlimited: planned.IsUnlimited, IsLinked: planned.FrameKind != 0}
 	if planned.Channel != None {
 		submission.Channel = fmt.Sprintf("channel-%d", planned.Channel)
 		submission.IsPublic = planned.IsPublic

@@ -173,6 +173,8 @@ type Phase struct {
 	IsPublic    bool    `toml:"public"`
 	// IsSingleTipSeries replaces each channel by one-shot broadcasts with a common payload size.
 	IsSingleTipSeries bool `toml:"single_tip_series"`
+	// HasConversations replaces each channel by the broadcasts of conversationSteps.
+	HasConversations bool `toml:"conversations"`
 	// ChannelSpacing separates a channel's submissions. With IsNextAfterAccept each
 	// also waits for the outcome of the previous one.
 	ChannelSpacing    Seconds `toml:"channel_spacing_s"`

@@ -150,6 +150,8 @@ func (v *validator) checkPhase(prefix string, phase Phase) {
 	checkNumber(v, prefix+"channel_zipf", phase.ChannelZipf, 0, maxZipfExponent)
 	checkNumber(v, prefix+"channel_spacing_s", phase.ChannelSpacing, 0, 3600)
 	hasChannelOption := phase.IsUnlimited || phase.IsPublic || phase.IsNextAfterAccept
+	v.require(!phase.HasConversations || !hasChannelOption && !phase.IsSingleTipSeries, prefix+"conversations",
+		"cannot be combined with single_tip_series, unlimited, public or next_after_accept")
 	v.require(!phase.IsSingleTipSeries || !hasChannelOption, prefix+"single_tip_series", "cannot be combined with unlimited, public or next_after_accept")
 }
 

@@ -19,8 +19,8 @@ type workload struct {
 	random  *rand.Rand
 	outages availability
 	// senders lists the honest peers by Zipf rank, which is the same in all phases.
-	senders     []roster.Index
-	seriesCount int
+	senders                        []roster.Index
+	seriesCount, conversationCount int
 }
 
 func (plan *Plan) expandWorkload(outages availability) error {
@@ -103,6 +103,10 @@ func (load *workload) sampleSender(ranks zipf, at time.Duration) (roster.Index, 
 }
 
 func (load *workload) addChannel(phase Phase, sender roster.Index, start time.Duration, length int) {
+	if phase.HasConversations {
+		load.addConversation(phase, sender, start)
+		return
+	}
 	if phase.IsSingleTipSeries {
 		load.addSeries(phase, sender, start, length)
 		return
@@ -129,7 +133,7 @@ func (load *workload) addSeries(phase Phase, sender roster.Index, start time.Dur
 
 func (load *workload) addSubmission(phase Phase, submission Submission) {
 	minSize, maxSize := int(phase.PayloadSize.Min), int(phase.PayloadSize.Max)
-	submission.PayloadSize, submission.Next = minSize+load.random.IntN(maxSize-minSize+1), None
+	submission.PayloadSize, submission.Next = getFramedSize(submission.FrameKind, minSize+load.random.IntN(maxSize-minSize+1)), None
 	for _, fault := range load.plan.Faults {
 		if fault.Kind != FaultKillSender || submission.At < fault.At.Duration() || submission.At >= fault.Until.Duration() ||
 			load.random.Float64() >= fault.Share {

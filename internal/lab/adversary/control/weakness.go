@@ -23,12 +23,14 @@ const noCoverWindowsName = "no_cover_windows"
 
 // weaknesses maps each value of control.weakness to the wrapper of a weakened node.
 var weaknesses = map[string]func(base *sender) node.Core{
-	"no_cover":            func(base *sender) node.Core { return noCover{base} },
-	noCoverWindowsName:    newNoCoverWindows,
-	"self_release":        func(base *sender) node.Core { return selfRelease{base} },
-	"never_pull":          func(base *sender) node.Core { return neverPull{base} },
-	"continue_on_arrival": func(base *sender) node.Core { return continueOnArrival{base} },
-	"stop_on_arrival":     newStopOnArrival,
+	"no_cover":                func(base *sender) node.Core { return noCover{base} },
+	noCoverWindowsName:        newNoCoverWindows,
+	"self_release":            func(base *sender) node.Core { return selfRelease{base, func(*message.Message) bool { return true }} },
+	"self_release_amendments": func(base *sender) node.Core { return selfRelease{base, (*message.Message).ClaimsAmendment} },
+	"self_release_replies":    func(base *sender) node.Core { return selfRelease{base, claimsReply} },
+	"never_pull":              func(base *sender) node.Core { return neverPull{base} },
+	"continue_on_arrival":     func(base *sender) node.Core { return continueOnArrival{base} },
+	"stop_on_arrival":         newStopOnArrival,
 	"slowest_neighbor": func(base *sender) node.Core {
 		return &slowestNeighbor{sender: base, claims: map[wire.LinkID]chain.Height{}}
 	},
@@ -78,12 +80,21 @@ func (weak noCoverWindows) TakeActions() node.Actions {
 }
 
 // selfRelease gossips its own messages directly.
-type selfRelease struct{ *sender }
+type selfRelease struct {
+	*sender
+	isAffected func(*message.Message) bool
+}
+
+func claimsReply(own *message.Message) bool {
+	return own.GetClaimedFrameKind() == message.FrameKindReply
+}
 
 func (weak selfRelease) HandleOutboxWritten(now clock.Local, isStored bool) {
 	weak.sender.HandleOutboxWritten(now, isStored)
 	for _, record := range weak.pending {
-		weak.deliverLocally(now, record.Message)
+		if weak.isAffected(record.Message) {
+			weak.deliverLocally(now, record.Message)
+		}
 	}
 }
 

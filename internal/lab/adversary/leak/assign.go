@@ -19,6 +19,9 @@ type assignment struct {
 	candidates [][2]roster.Index
 }
 
+// seriesKey is common to the submissions that need one sender. The search treats a conversation as a channel.
+type seriesKey struct{ channel, conversation int }
+
 // assignCandidates draws uniformly from the honest peers that run at a channel's first submission.
 func assignCandidates(base scenario.Scenario, seed uint64) (assignment, error) {
 	base.Seed = seed
@@ -30,7 +33,7 @@ func assignCandidates(base scenario.Scenario, seed uint64) (assignment, error) {
 		return assignment{}, errors.New("the search needs submissions, and the phases give none")
 	}
 	assigned, random := assignment{plan: plan}, rand.New(rand.NewPCG(seed, 0))
-	events, isStopped, indexesByChannel := plan.Events, map[roster.Index]bool{}, map[int]int{}
+	events, isStopped, indexesByChannel := plan.Events, map[roster.Index]bool{}, map[seriesKey]int{}
 	for index, peer := range plan.Peers {
 		isStopped[roster.Index(index)] = peer.IsInitiallyOffline
 	}
@@ -38,15 +41,16 @@ func assignCandidates(base scenario.Scenario, seed uint64) (assignment, error) {
 		for ; len(events) > 0 && events[0].At <= submission.At; events = events[1:] {
 			applyEvent(isStopped, events[0])
 		}
-		index, isOpen := indexesByChannel[submission.Channel]
-		if !isOpen || submission.Channel == scenario.None {
+		key := seriesKey{submission.Channel, submission.Conversation}
+		index, isOpen := indexesByChannel[key]
+		if !isOpen || key == (seriesKey{channel: scenario.None}) {
 			running := listRunningPeers(plan, isStopped)
 			if len(running) < 2 {
 				return assignment{}, fmt.Errorf("fewer than 2 honest peers run at %v", submission.At)
 			}
 			first := random.IntN(len(running))
 			second := (first + 1 + random.IntN(len(running)-1)) % len(running)
-			index, indexesByChannel[submission.Channel] = len(assigned.candidates), len(assigned.candidates)
+			index, indexesByChannel[key] = len(assigned.candidates), len(assigned.candidates)
 			assigned.candidates = append(assigned.candidates, [2]roster.Index{running[first], running[second]})
 		}
 		assigned.channels = append(assigned.channels, index)

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -20,6 +21,11 @@ var windows = []window{
 
 // announcementDelays are the seconds after a message's first sighting at which its announcers are counted.
 var announcementDelays = []float64{0.025, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6}
+
+var frameKindNames = map[uint8]string{
+	message.FrameKindTip: "accepts replies", message.FrameKindReply: "is a reply",
+	message.FrameKindCorrection: "is a correction", message.FrameKindRetraction: "is a retraction",
+}
 
 func (rounds window) String() string {
 	if rounds.first == rounds.last {
@@ -145,6 +151,11 @@ func (seen *sighting) describeMessage() map[string]float64 {
 			}
 		}
 		features[fmt.Sprintf("announcers within %g s", maxDelay)] = count
+	}
+	for frameKind, name := range frameKindNames {
+		if features[name] = 0; frameKind == seen.body.GetClaimedFrameKind() {
+			features[name] = 1
+		}
 	}
 	if len(seen.cells) > 0 {
 		features["rounds until its last cell"] = float64(int64(seen.cells[len(seen.cells)-1].Round) - seen.round)

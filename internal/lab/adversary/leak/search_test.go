@@ -21,10 +21,11 @@ const (
 		no_directory = true
 		network = {round_trip_ms = [30, 160]}
 	`
-	shortTree   = "parameters = {fanout = [3, 1, 2], max_channel_length = 2}\n"
-	shortRounds = "parameters = {fanout = [3, 2], round_ms = 250, max_channel_length = 2}\n"
-	relaying    = "adversary = {share = 0.2}\n"
-	oneShots    = "phase = [{duration_s = 8, rate = 15, payload_size = 8}]\n"
+	shortTree     = "parameters = {fanout = [3, 1, 2], max_channel_length = 2}\n"
+	shortRounds   = "parameters = {fanout = [3, 2], round_ms = 250, max_channel_length = 2}\n"
+	relaying      = "adversary = {share = 0.2}\n"
+	oneShots      = "phase = [{duration_s = 8, rate = 15, payload_size = 8}]\n"
+	conversations = "phase = [{duration_s = 12, rate = 20, payload_size = 8, channel_share = 1, channel_spacing_s = 3, conversations = true}]\n"
 	// separateCopies is the tree of the first release.
 	separateCopies = `
 		parameters.fanout = [2, 1, 1, 1, 1, 1, 1, 1, 1, 2]
@@ -77,6 +78,14 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 		"self_release": {
 			shortTree + relaying + oneShots + `control = {weakness = "self_release"}`,
 			`announcement of the message \| $`,
+		},
+		"self_release_amendments": {
+			shortTree + relaying + conversations + `control = {weakness = "self_release_amendments"}`,
+			`announcement of the message \|`,
+		},
+		"self_release_replies": {
+			shortTree + relaying + conversations + `control = {weakness = "self_release_replies"}`,
+			`announcement of the message \|`,
 		},
 		"never_pull": {
 			shortTree + relaying + `control = {weakness = "never_pull"}

@@ -2,6 +2,7 @@ package leak
 
 import (
 	"math"
+	"slices"
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -61,7 +62,20 @@ func (finished *run) listSightings() (sightings []*sighting) {
 		}
 		sightings = append(sightings, seen)
 	}
+	finished.linkConversations(sightings)
 	return sightings
+}
+
+// linkConversations gives colluders what an asker knows: the tip to which each answer and amendment belongs.
+func (finished *run) linkConversations(sightings []*sighting) {
+	latestByConversation := map[int]*sighting{}
+	for _, seen := range slices.SortedFunc(slices.Values(sightings), func(a, b *sighting) int { return a.submission - b.submission }) {
+		conversation := finished.plan.Submissions[seen.submission].Conversation
+		if latest := latestByConversation[conversation]; conversation != 0 && latest != nil {
+			seen.predecessor, latest.successor = latest, seen
+		}
+		latestByConversation[conversation] = seen
+	}
 }
 
 // locateSighting sets seenAt and round, or returns false if nothing gives them.
