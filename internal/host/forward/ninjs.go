@@ -52,15 +52,22 @@ func convertToNinjs(entry client.Entry) ninjsItem {
 		item.Bodies = []ninjsValue{{"main", "application/json", string(encodeJSON(entry))}}
 		return item
 	}
-	text := strings.ToValidUTF8(string(entry.Payload), string(utf8.RuneError))
+	payload := entry.Payload
+	if entry.Amendment != nil { // The item replaces earlier ones with its URI, and the amendment can precede the entry in the log.
+		payload = entry.Amendment.Payload
+	}
+	text := decodeText(payload)
 	item.Profile, item.EditorialNote = "treecast-tip", "An anonymous, unverified tip from Treecast."
 	item.Headlines = []ninjsValue{{"main", "text/plain", buildHeadline(text)}}
 	item.Bodies = []ninjsValue{{"main", "text/plain", text}}
-	if !utf8.Valid(entry.Payload) {
-		item.Bodies = append(item.Bodies, ninjsValue{"payload-base64", "text/plain", base64.StdEncoding.EncodeToString(entry.Payload)})
+	if !utf8.Valid(payload) {
+		item.Bodies = append(item.Bodies, ninjsValue{"payload-base64", "text/plain", base64.StdEncoding.EncodeToString(payload)})
 	}
 	item.AlternativeIDs = []ninjsValue{
 		{Role: "treecast-id", Value: entry.ID}, {Role: "treecast-tag", Value: entry.Tag}, {Role: "treecast-sequence", Value: fmt.Sprint(entry.Sequence)},
+	}
+	if entry.Amendment != nil {
+		item.Bodies = append(item.Bodies, ninjsValue{"superseded", "text/plain", decodeText(entry.Payload)})
 	}
 	item.applyAnnotation(entry.Annotation)
 	return item
@@ -75,16 +82,15 @@ func (item *ninjsItem) applyAnnotation(annotation client.Annotation) {
 	item.URI = "urn:treecast:author:" + annotation.AuthorKey
 	switch {
 	case annotation.Kind == client.KindRetraction || annotation.Status == client.StatusRetracted:
-		item.PublicationStatus, item.EditorialNote = "canceled", "The sender has retracted this tip."
+		item.Profile, item.PublicationStatus, item.EditorialNote = "treecast-retraction", "canceled", "The sender has retracted this tip."
 	case annotation.Kind == client.KindCorrection || annotation.Status == client.StatusCorrected:
+		item.Profile = "treecast-correction"
 		item.EditorialNote += " The sender has corrected it."
 	}
-	if annotation.Kind != "" {
-		item.Profile = "treecast-" + string(annotation.Kind)
-	}
-	if amendment := annotation.Amendment; amendment != nil {
-		item.Bodies = append(item.Bodies, ninjsValue{"amendment", "text/plain", strings.ToValidUTF8(string(amendment.Payload), string(utf8.RuneError))})
-	}
+}
+
+func decodeText(payload []byte) string {
+	return strings.ToValidUTF8(string(payload), string(utf8.RuneError))
 }
 
 // buildHeadline returns the start of the first line of text, without control characters.

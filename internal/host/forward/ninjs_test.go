@@ -40,3 +40,14 @@ func TestNinjsRetractionCancelsItsTip(t *testing.T) {
 		}
 	}
 }
+
+func TestNinjsEntryThatFollowsItsCorrectionDoesNotUndoIt(t *testing.T) {
+	for _, kind := range []client.Kind{"", client.KindCorrection} {
+		item := convertToNinjs(client.Entry{ID: "01", Payload: []byte("old"), Annotation: client.Annotation{
+			AuthorKey: "0a", Kind: kind, Status: client.StatusCorrected, Amendment: &client.Amendment{ID: "02", Payload: []byte("new")},
+		}})
+		if item.Headlines[0].Value != "new" || item.Bodies[0].Value != "new" || item.Bodies[1].Value != "old" || item.Profile != "treecast-correction" {
+			t.Errorf("the item of the kind %q is %+v; expected the correction", kind, item)
+		}
+	}
+}
