@@ -104,23 +104,30 @@ type ReplyList struct {
 	Replies    []Reply `json:"replies"`
 	NextCursor string  `json:"next_cursor"`
 	HasMore    bool    `json:"has_more,omitempty"`
+	// MissingUntil, unless it is zero: the log has a gap after the secret's tip, and may lack replies from before this time.
+	MissingUntil time.Time `json:"missing_until,omitzero"`
 }
 
-// ListReplies returns the stored questions and answers for secret that follow the cursor after, and the
-// cursor for the next call. The node tells no other node, and records nothing.
-func (client *Client) ListReplies(ctx context.Context, secret Secret, after string) (replies []Reply, nextCursor string, err error) {
-	for list := (ReplyList{HasMore: true}); list.HasMore; after = list.NextCursor {
-		request, err := client.newRequest(ctx, http.MethodGet, "/v1/replies", newQuery("after", after), nil)
+// ListReplies returns all stored questions and answers for secret that follow the cursor after. The node tells no
+// other node, and records nothing. While Status.IsCatchingUp, earlier replies can still arrive.
+func (client *Client) ListReplies(ctx context.Context, secret Secret, after string) (ReplyList, error) {
+	list := ReplyList{NextCursor: after, HasMore: true}
+	for list.HasMore {
+		request, err := client.newRequest(ctx, http.MethodGet, "/v1/replies", newQuery("after", list.NextCursor), nil)
 		if err != nil {
-			return replies, after, err
+			return list, err
 		}
 		request.Header.Set(SecretHeader, string(secret))
-		if list, err = fetchJSON[ReplyList](client, request); err != nil {
-			return replies, after, err
+		page, err := fetchJSON[ReplyList](client, request)
+		if err != nil {
+			return list, err
 		}
-		replies = append(replies, list.Replies...)
+		list.Replies, list.NextCursor, list.HasMore = append(list.Replies, page.Replies...), page.NextCursor, page.HasMore
+		if page.MissingUntil.After(list.MissingUntil) {
+			list.MissingUntil = page.MissingUntil
+		}
 	}
-	return replies, after, nil
+	return list, nil
 }
 
 // CancelBroadcast erases a pending broadcast. If it may have left the node, the error is CodeNotCancellable.

@@ -243,7 +243,7 @@ func TestQueuedTipsAreCancelledOnlyByTheirToken(t *testing.T) {
 	queued := payloadSet{}.storeTips(ctx, t, desk, newTip("", "cancelled by its ID"))[0]
 	_ = startCommand(t, "send", "--config", desk.ConfigFile, "--timeout", "0s", "--secret-file", secretFile, "cancelled by its secret").Wait()
 	_, cancellationErr := colleague.CancelBroadcast(ctx, queued.ID)
-	if _, _, err := colleague.ListReplies(ctx, client.NewSecret(), ""); client.GetErrorCode(cancellationErr) != client.CodeNotFound || client.GetErrorCode(err) != client.CodeMissingScope {
+	if _, err := colleague.ListReplies(ctx, client.NewSecret(), ""); client.GetErrorCode(cancellationErr) != client.CodeNotFound || client.GetErrorCode(err) != client.CodeMissingScope {
 		t.Errorf("another token's cancellation gave %v, and its reading %v", cancellationErr, err)
 	}
 	checkNoError(t, startCommand(t, "cancel", queued.ID, "--config", desk.ConfigFile).Wait())

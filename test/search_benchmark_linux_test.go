@@ -139,6 +139,16 @@ func TestOnlyASearchedNodeBuildsTheSearchIndex(t *testing.T) {
 	}
 }
 
+func TestLoginBuildsTheSearchIndex(t *testing.T) {
+	ctx := startParallelTest(t)
+	cluster := createCluster(t, 4)
+	fillSearchedLog(t, cluster, texttest.NewCorpus(20_000), 9000, nil)
+	node := startWithoutPeers(ctx, t, cluster, 0)
+	_, err := node.Client.CreateInboxSession(ctx)
+	checkNoError(t, err)
+	waitUntil(ctx, t, "the index exists", func() bool { return sumLogFileSizes(node, "*.terms") > 1<<20 })
+}
+
 // BenchmarkSearch prints the times of first pages from a real node process, before and after it has built its search index.
 func BenchmarkSearch(b *testing.B) {
 	const countPerClass = 20
@@ -159,15 +169,27 @@ func BenchmarkSearch(b *testing.B) {
 		fmt.Printf("%s: %.1f s of CPU, %d MiB resident, at most %d MiB\n", event, readCPUSeconds(b, cluster, 0), status.VmRSS>>20, status.VmHWM>>20)
 	}
 	waitForStart := func() { // This request waits for the scan of the frames.
-		_, _, err := node.Client.ListReplies(b.Context(), client.NewSecret(), "")
+		_, err := node.Client.ListReplies(b.Context(), client.NewSecret(), "")
 		checkNoError(b, err)
 		printResources("started")
 	}
 	waitForStart()
-	startTime := time.Now()
 	fmt.Println("first search, of a frequent word:", cases[0].checkFirstPage(b, node), "second, without a match:", absent.checkFirstPage(b, node))
-	fmt.Println("index:", waitForSearchIndex(node).Sub(startTime), sumLogFileSizes(node, "*.terms")>>20, "MiB for", sumLogFileSizes(node, "*.segment")>>20)
+	cluster.KillNode(0)
+	paths, _ := filepath.Glob(filepath.Join(node.Config.DataDir, "inbox", "*.terms"))
+	for _, path := range paths {
+		checkNoError(b, os.Remove(path))
+	}
+	node = startWithoutPeers(b.Context(), b, cluster, 0)
+	startTime := time.Now()
+	waitForStart()
+	fmt.Println("scan of the frames:", time.Since(startTime))
+	startTime = time.Now()
+	_, err := node.Client.CreateInboxSession(b.Context())
+	checkNoError(b, err)
+	fmt.Println("index after a login:", waitForSearchIndex(node).Sub(startTime), sumLogFileSizes(node, "*.terms")>>20, "MiB for", sumLogFileSizes(node, "*.segment")>>20)
 	printResources("indexed")
+	fmt.Println("first search after that, without a match:", absent.checkFirstPage(b, node))
 	cluster.KillNode(0)
 	node = startWithoutPeers(b.Context(), b, cluster, 0)
 	fmt.Println("no match, right after a restart:", absent.checkFirstPage(b, node))

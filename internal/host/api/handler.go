@@ -91,7 +91,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodPost, tokensPath, accessAPIToken, []string{"name", "scope"}, handler.serveTokenCreation},
 		{http.MethodDelete, tokenPathPrefix + "{name}", accessAPIToken, nil, handler.serveTokenRevocation},
 		{http.MethodDelete, "/v1/token-channels", accessAPIToken, nil, handler.serveTokenChannelClosure},
-		{http.MethodPost, "/v1/login-codes", accessLogin, nil, handler.auth.serveLoginCode},
+		{http.MethodPost, "/v1/login-codes", accessLogin, nil, handler.serveLoginCode},
 		{http.MethodPost, "/v1/sessions", accessPublic, nil, handler.auth.serveSession},
 		{http.MethodPost, envelope.Path, accessPublic, []string{envelope.SessionParameter}, handler.serveEnvelope},
 		{http.MethodGet, "/", accessPublic, nil, serveAsset},

@@ -35,6 +35,7 @@ const (
 type LogReader interface {
 	ReadEntries(after string, limit int) (entries []store.Entry, nextCursor string, err error)
 	SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error)
+	StartSearchIndex()
 	FindEntry(id message.ID) (entry store.Entry, exists bool, err error)
 	WaitForEntries(ctx context.Context, after string) error
 	EndCursor() string

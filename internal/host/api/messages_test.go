@@ -285,3 +285,5 @@ type logStorage struct {
 	PinStorage
 	WatchStorage
 }
+
+func (repeatingLog) StartSearchIndex() {}

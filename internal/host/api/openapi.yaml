@@ -85,6 +85,7 @@ paths:
                   replies: {type: array, items: {$ref: "#/components/schemas/Reply"}}
                   next_cursor: {type: string, description: The value of after for the next request.}
                   has_more: {type: boolean, description: Present if the node has further ciphertexts to try.}
+                  missing_until: {type: string, format: date-time, description: Present if the log may lack replies from before this time.}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels:
     get:

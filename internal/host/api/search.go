@@ -65,3 +65,9 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	writeBatch(writer, fmt.Appendf(buffer, "\n],\"next_cursor\":%q,\"remaining_count\":%d}\n", nextCursor, remainingCount))
 	return nil
 }
+
+// serveLoginCode starts the search index, because a user is opening the web inbox.
+func (handler *handler) serveLoginCode(writer http.ResponseWriter, request *http.Request, query url.Values) error {
+	handler.log.StartSearchIndex()
+	return handler.auth.serveLoginCode(writer, request, query)
+}

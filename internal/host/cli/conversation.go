@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"treecast/client"
 )
@@ -126,11 +127,12 @@ func (command *repliesCommand) Run() error {
 	if err := cmp.Or(fileErr, err); err != nil {
 		return err
 	}
-	if status, _ := nodeClient.GetStatus(context.Background()); status.Download.MbitPerSecond > 0 { // ListReplies reports an error.
-		fmt.Fprintln(os.Stderr, "This desk has a download budget, and may have skipped replies. A desk without one has all of them.")
+	catchUpErr := waitForCatchUp(nodeClient)
+	list, err := nodeClient.ListReplies(context.Background(), file.secret, command.After)
+	if !list.MissingUntil.IsZero() {
+		fmt.Fprintf(os.Stderr, "This desk's log has a gap, so it may lack replies from before %s. Another desk may have them.\n", list.MissingUntil.Format(time.RFC3339))
 	}
-	replies, _, err := nodeClient.ListReplies(context.Background(), file.secret, command.After)
-	for _, reply := range replies {
+	for _, reply := range list.Replies {
 		line := []byte(describeReply(reply))
 		if command.JSON {
 			line, _ = json.Marshal(reply) // Its time was decoded from JSON, and no other field can fail.
@@ -139,7 +141,7 @@ func (command *repliesCommand) Run() error {
 			return err
 		}
 	}
-	return err
+	return cmp.Or(err, catchUpErr)
 }
 
 // describeReply puts the untrusted payload last.

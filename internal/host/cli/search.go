@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	"treecast/client"
 )
@@ -20,6 +22,7 @@ func (command *searchCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	catchUpErr := waitForCatchUp(nodeClient)
 	printEntry, output := command.newPrinter()
 	var matchCount uint
 	for entry, err := range nodeClient.Search(context.Background(), client.Filter{Match: command.Query, Tag: command.Tag}) {
@@ -36,5 +39,18 @@ func (command *searchCommand) Run() error {
 			}
 		}
 	}
-	return nil
+	return catchUpErr
+}
+
+// catchUpTimeout covers the catch-up after a restart, and keeps the log of an offline desk searchable.
+const catchUpTimeout = 5 * time.Second
+
+// waitForCatchUp returns an error if the node's log is still incomplete after catchUpTimeout.
+func waitForCatchUp(nodeClient *client.Client) error {
+	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if status, _ := nodeClient.GetStatus(context.Background()); !status.IsCatchingUp { // The caller's own request reports an error.
+			return nil
+		}
+	}
+	return errors.New("the result may be incomplete, because the node is offline or still fetches what it has missed; repeat the command later")
 }

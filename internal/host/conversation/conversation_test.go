@@ -358,3 +358,36 @@ func FuzzFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestCorrectionSupersedesOneThatWasPendingAtARestart(t *testing.T) {
+	desk, secret := newFixture(t), drawSecret()
+	tip := desk.deliverRequest(Request{Kind: client.KindTip, Secret: &secret})
+	correction := Request{Kind: client.KindCorrection, Secret: &secret}
+	first, second := desk.signRequest(correction), desk.signRequest(correction)
+	desk.reopenLog()
+	desk.RestoreReservations([]outbox.Record{{Message: second}, {Message: first}, {}})
+	third := desk.deliverRequest(correction)
+	desk.checkRefusal(correction, client.CodeBudgetExhausted)
+	desk.appendMessages(first, second)
+	desk.checkAmendment(tip, third, client.StatusCorrected)
+}
+
+func TestRepliesReportTheGapsAfterTheirTip(t *testing.T) {
+	desk, secret := newFixture(t), drawSecret()
+	checkGap := func(expected bool) {
+		t.Helper()
+		if list, err := desk.ListReplies(t.Context(), secret, ""); err != nil || list.MissingUntil.IsZero() == expected {
+			t.Errorf("the list is %+v with the error %v; expected a gap: %t", list, err, expected)
+		}
+	}
+	desk.Store.Log().AppendGap(inbox.Gap{Until: desk.now}, desk.now)
+	desk.deliverRequest(Request{Kind: client.KindTip, Secret: &secret})
+	checkGap(false)
+	desk.Store.Log().AppendGap(inbox.Gap{From: 1, Until: 2}, desk.now)
+	desk.appendMessages()
+	checkGap(true)
+	desk.reopenLog()
+	checkGap(true)
+	desk.expireEntries()
+	checkGap(true)
+}

@@ -51,16 +51,18 @@ const recentFrameCount = 4096
 
 // index locates the frames of the log. It evicts nothing, because that would let a flood suppress a retraction.
 type index struct {
-	// Log.scanLock guards changes of table, and the two sets.
+	// Log.scanLock guards changes of table, the two sets and gapEnd.
 	table  *store.FrameTable
 	sealed positionSet
 	// earlyAmendments has at least those that precede their tip.
 	earlyAmendments positionSet
+	// gapEnd follows the last gap that can stand for a reply.
+	gapEnd inbox.Position
 
 	// The core must not wait for the table's file, so it reads only the following fields, under Log.mutex.
 	recentMarkers   recent.Map[marker, struct{}]
 	recentRevisions recent.Map[authorKey, uint32]
-	// pending has the latest tip or amendment of each author that this process has submitted, until it is logged.
+	// pending has the latest tip or amendment of each author that this node has submitted, until it is logged.
 	pending        map[authorKey]rank
 	pendingMarkers map[marker]inbox.Position
 	// end follows the last indexed position.
@@ -211,7 +213,11 @@ func (log *Log) scanFrames(ctx context.Context) error {
 	}
 	mayBeFrame := func(_ message.Tag, payload []byte) bool { return hasFrameMagic(payload) }
 	end, err := log.ScanMessages(ctx, log.scannedEnd, mayBeFrame, func(position inbox.Position, entry store.Entry) {
-		if f := log.getIndexedFrame(entry.Message, position); f != nil {
+		if entry.Message == nil {
+			if entry.Gap != nil && !entry.Gap.Missed.HasTag() {
+				index.gapEnd = max(index.gapEnd, position+1)
+			}
+		} else if f := log.getIndexedFrame(entry.Message, position); f != nil {
 			added := rank{f.kind, f.linked.Revision, position}
 			index.storeFrame(f, added)
 			log.mutex.Lock()

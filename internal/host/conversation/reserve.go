@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"treecast/client"
+	"treecast/internal/core/outbox"
 )
 
 // reserveAuthor refuses a second tip with one secret, which would be linked to the first.
@@ -90,5 +91,24 @@ func (draft *Draft) CompleteReceipt(receipt *client.Receipt) {
 		if draft.budget.channelKind != channelUnlimited {
 			receipt.Remaining = new(max(draft.limit-receipt.LinkedCount, 0))
 		}
+	}
+}
+
+// RestoreReservations takes the outbox at a start, so that no draft repeats the revision or marker of a pending frame.
+func (log *Log) RestoreReservations(records []outbox.Record) {
+	index, end := &log.index, log.Log().SyncedEnd()
+	for _, record := range records {
+		f := log.getFrame(record.Message)
+		if f == nil {
+			continue
+		}
+		log.mutex.Lock()
+		if restored := (rank{f.kind, f.linked.Revision, end}); f.kind != frameSealed && restored.isAbove(index.pending[f.author]) {
+			index.pending[f.author] = restored
+		}
+		if f.kind != frameTip {
+			index.pendingMarkers[f.linked.Marker] = end
+		}
+		log.mutex.Unlock()
 	}
 }

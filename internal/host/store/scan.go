@@ -26,7 +26,7 @@ func (store *Store) ReadEntryAt(position inbox.Position) (Entry, error) {
 	return entries[0], nil
 }
 
-// ScanMessages visits the synced messages from first on for which isSelected is true, newest first. It returns the end of the scanned range.
+// ScanMessages visits the synced gaps from first on, and the messages for which isSelected is true, newest first. It returns the end of the scanned range.
 func (store *Store) ScanMessages(
 	ctx context.Context, first inbox.Position, isSelected func(message.Tag, []byte) bool, visit func(inbox.Position, Entry),
 ) (end inbox.Position, err error) {
@@ -35,7 +35,7 @@ func (store *Store) ScanMessages(
 	}
 	if located := store.log.locateSpan(first, int(min(end-first, math.MaxInt32))); located.tail != nil {
 		for index, entry := range slices.Backward(located.tail) {
-			if position := first + inbox.Position(index); entry.message != nil && isSelected(entry.getTag(), entry.message.Payload()) {
+			if position := first + inbox.Position(index); entry.message == nil || isSelected(entry.getTag(), entry.message.Payload()) {
 				visit(position, store.log.convertEntry(position, entry))
 			}
 		}
@@ -44,7 +44,7 @@ func (store *Store) ScanMessages(
 	_, _, err = store.SearchEntries(ctx, Search{
 		Until: store.log.formatCursor(end), MaxEntryCount: uint64(end - first), MayMatch: isSelected,
 		Visit: func(entry Entry) bool {
-			if entry.Message != nil && isSelected(entry.Message.Tag(), entry.Message.Payload()) {
+			if entry.Message == nil || isSelected(entry.Message.Tag(), entry.Message.Payload()) {
 				next, _ := decodeCursor(entry.Cursor) // The log has formatted it.
 				visit(next.position-1, entry)
 			}

@@ -31,7 +31,10 @@ const (
 // TextLister returns each text by which a search can match payload, or none if that also depends on other messages.
 type TextLister func(payload []byte) [][]byte
 
-// MaintainSearchIndex waits for the first search, unless there is an index, and then indexes the whole log and its growth.
+// StartSearchIndex announces searches, so that the index can be complete before the first one.
+func (store *Store) StartSearchIndex() { store.terms.searchSignal.send() }
+
+// MaintainSearchIndex waits for StartSearchIndex or the first search, unless there is an index, and then indexes the whole log and its growth.
 // So the files depend on no query. It must return, at the end of ctx, before Close.
 func (store *Store) MaintainSearchIndex(ctx context.Context, listTexts TextLister) {
 	log := store.log

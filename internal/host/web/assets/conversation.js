@@ -113,12 +113,19 @@ async function findReplies() {
   if (!secret) return;
   showText(outcome, 'Searching…');
   try {
+    const { catching_up: isCatchingUp } = await fetchJSON('GET', '/v1/status');
+    let missingUntil = '';
     for (let page = { has_more: true }; page.has_more; replies.push(...page.replies)) {
       page = await fetchJSON('GET', '/v1/replies', { query: { after: page.next_cursor }, headers: { 'Treecast-Secret': secret } });
       if (!field.value.includes(secret)) return; // The user has closed the dialog or entered another secret.
+      if (page.missing_until > missingUntil) missingUntil = page.missing_until;
     }
     getElement('replies').replaceChildren(...replies.map(createReplyElement));
-    showOutcome(outcome, replies.length ? '' : 'This computer stores no reply for this secret.');
+    showOutcome(outcome, [
+      !replies.length && 'This computer stores no reply for this secret.',
+      isCatchingUp && 'Treecast is still fetching what it missed, so search again later.',
+      missingUntil && `Replies from before ${new Date(missingUntil).toLocaleString()} may be missing here. Another desk may have them.`,
+    ].filter(Boolean).join(' '));
   } catch (error) {
     showText(outcome, describeError(error));
   }
