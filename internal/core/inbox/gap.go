@@ -26,7 +26,8 @@ func (inbox *Inbox) recordGap() {
 	}
 	belowFloor := chain.Range{End: head.Floor}
 	absent := inbox.listAbsent(belowFloor)
-	if len(absent) == 0 {
+	isUnchecked := func(s *slot) bool { return s.state == slotUnchecked } // After its read, it is done or can be skipped.
+	if len(absent) == 0 || inbox.skips.mayHaveSkips && slices.ContainsFunc(inbox.listSlotsWithin(belowFloor), isUnchecked) {
 		return
 	}
 	for _, span := range absent {

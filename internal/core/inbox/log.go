@@ -68,7 +68,9 @@ type Progress struct {
 	Migrated Migrated
 	// MayHaveSkips is durable before the log has a skip. Other logs need no lookup of skips.
 	MayHaveSkips bool
-	Void         Void
+	// SkipEnd follows the last position of Done that is a skip.
+	SkipEnd chain.Position
+	Void    Void
 }
 
 // MaxEarlyKeyCount bounds Progress.EarlyKeys.

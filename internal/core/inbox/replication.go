@@ -61,7 +61,7 @@ func (inbox *Inbox) GetHeldRanges() (held [2]chain.Range) {
 	head := inbox.Chain.Head()
 	kept := chain.Range{First: head.ReplicatedEnd, End: head.Listed.End}
 	if inbox.isRelay() {
-		kept.First = head.Floor
+		kept.First = max(head.Floor, min(inbox.skips.end, kept.First)) // It may have had a budget.
 	}
 	held[0] = inbox.done.FindRun(kept.First).Intersect(kept)
 	if newest := inbox.done.FindRun(head.ReplicatedEnd).Intersect(kept); newest != held[0] {

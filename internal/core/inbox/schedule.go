@@ -132,7 +132,7 @@ func (inbox *Inbox) openHistory() {
 			if isBelowFloor {
 				span.End, maxCount = min(span.End, head.Floor), 0
 			}
-			if isBelowFloor && inbox.Budget.IsLimited() {
+			if isBelowFloor && inbox.skips.mayHaveSkips { // Budget is not set yet in the first Tick.
 				maxCount = maxUrgentCount // skipSlots closes them in this Tick.
 			}
 			inbox.openPositions(checkpoint, span, PriorityHistory, maxCount)

@@ -35,6 +35,8 @@ type skipState struct {
 	nextSelectionAt, nextSkipAt clock.Local
 	// mayHaveSkips is Progress.MayHaveSkips.
 	mayHaveSkips bool
+	// end is Progress.SkipEnd.
+	end chain.Position
 }
 
 // NewSkip returns the Gap that stands for one skipped message.
@@ -162,6 +164,7 @@ func (inbox *Inbox) skipSlots() {
 			logged := inbox.Log.End()
 			inbox.Log.AppendGap(NewSkip(s.listing.Hour, s.listing.ID), inbox.getAppendTime())
 			inbox.Counters.Increment(counter.MessageSkipped)
+			inbox.skips.end = max(inbox.skips.end, s.position+1)
 			inbox.closeSlot(s)
 			if successor := inbox.markDone(s.position, logged); successor != nil {
 				inbox.slots.waiting = append(inbox.slots.waiting, successor)

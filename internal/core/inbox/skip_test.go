@@ -242,3 +242,64 @@ func TestDeclinedMessageLeavesThePoolAfterAGapLikeAFetchedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedDeskNamesEveryMissedMessageWhoseCheckpointItHas(t *testing.T) {
+	network := newNetworkWithNonRelay(t)
+	propertytest.Check(t, func(t *rapid.T) {
+		d := newBudgetedDesk(t, network)
+		channel := d.newChannel()
+		t.Repeat(map[string]func(*rapid.T){
+			"list": func(t *rapid.T) {
+				messages := append(channel.SignMany(hour, 2), d.signSingles(1, 100)...)
+				d.add(rapid.SliceOfN(rapid.SampledFrom(messages), 0, 3).Draw(t, "added")...)
+				d.listReplicated(messages...)
+				d.run(time.Second)
+			},
+			"run": func(*rapid.T) {
+				d.exhaustBudget(time.Minute)
+				d.run(21 * time.Second)
+			},
+			"tick": func(*rapid.T) { d.tick() },
+			"crash": func(t *rapid.T) {
+				failureBits := rapid.Uint16().Draw(t, "failureBits")
+				d.log.SetReadFault(func() bool {
+					failureBits >>= 1
+					return failureBits&1 != 0
+				})
+				for d.crash(); d.IsRestoring(); { // It would ignore a checkpoint until then.
+					d.tick()
+				}
+			},
+			"raiseFloor": func(*rapid.T) {
+				d.list()
+				d.signer.RaiseFloor(len(d.signer.Checkpoints))
+				d.list()
+			},
+		})
+		d.run(time.Minute)
+		for position := range d.log.End() {
+			if gap, isGap := d.log.ReadGap(position); isGap && !gap.IsSkip() && !gap.RepeatsSkip() {
+				t.Fatalf("entry %d is the gap %+v; expected only skips", position, gap)
+			}
+		}
+	})
+}
+
+func TestDeskThatBecomesARelayDoesNotClaimItsSkips(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	d.exhaustBudget(time.Hour)
+	d.listReplicated(d.signSingles(3, 100)...)
+	d.run(21 * time.Second)
+	d.self = 0
+	d.crash()
+	fetched := d.signSingles(2, 100)
+	d.add(fetched...)
+	d.listReplicated(fetched...)
+	for range 2 {
+		d.run(time.Minute)
+		if held, expected := d.GetHeldRanges()[0], (chain.Range{First: 3, End: 5}); held != expected || len(d.listSkippedIDs()) != 3 {
+			t.Errorf("the relay claims %v after %d skips; expected %v", held, len(d.listSkippedIDs()), expected)
+		}
+		d.crash()
+	}
+}

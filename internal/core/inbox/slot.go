@@ -209,6 +209,9 @@ func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting boo
 		if err == nil {
 			s.state = slotMissing
 		}
+		if found.IsSkipped {
+			inbox.skips.end = max(inbox.skips.end, s.position+1)
+		}
 		if found.IsLogged {
 			inbox.migrated.Offered.Add(inbox.getEntryRange(found.Position))
 		}

@@ -25,6 +25,7 @@ type storedProgress struct {
 	RetentionMarks []inbox.RetentionMark
 	Migrated       inbox.Migrated
 	MayHaveSkips   bool
+	SkipEnd        chain.Position
 	Void           inbox.Void
 }
 
@@ -79,7 +80,7 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	output = appendList(appendList(appendList(output, stored.OpenGaps), stored.EarlyKeys), stored.RetentionMarks)
 	output = appendValue(appendValue(appendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
 	output = appendValue(appendValue(appendList(appendList(output, migrated.ChannelGaps), migrated.Offered), migrated.IsMatched), stored.MayHaveSkips)
-	return appendValue(output, stored.Void)
+	return appendValue(appendValue(output, stored.SkipEnd), stored.Void)
 }
 
 func decodeProgress(input *decoder) *inbox.Progress {
@@ -92,7 +93,7 @@ func decodeProgress(input *decoder) *inbox.Progress {
 			decodeValue[inbox.Position](input), decodeValue[clock.Network](input), decodeValue[clock.Network](input),
 			decodeList[inbox.Gap](input), decodeList[chain.Range](input), decodeValue[bool](input),
 		}),
-		decodeValue[bool](input), decodeValue[inbox.Void](input),
+		decodeValue[bool](input), decodeValue[chain.Position](input), decodeValue[inbox.Void](input),
 	})
 }
 

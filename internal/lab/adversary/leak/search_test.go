@@ -25,7 +25,7 @@ const (
 	shortRounds   = "parameters = {fanout = [3, 2], round_ms = 250, max_channel_length = 2}\n"
 	relaying      = "adversary = {share = 0.2}\n"
 	oneShots      = "phase = [{duration_s = 8, rate = 15, payload_size = 8}]\n"
-	conversations = "phase = [{duration_s = 12, rate = 20, payload_size = 8, channel_share = 1, channel_spacing_s = 3, conversations = true}]\n"
+	conversations = "phase = [{duration_s = 6, rate = 20, payload_size = 8, channel_share = 1, channel_spacing_s = 3, conversations = true}]\n"
 	// separateCopies is the tree of the first release.
 	separateCopies = `
 		parameters.fanout = [2, 1, 1, 1, 1, 1, 1, 1, 1, 2]
@@ -81,11 +81,11 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 		},
 		"self_release_amendments": {
 			shortTree + relaying + conversations + `control = {weakness = "self_release_amendments"}`,
-			`announcement of the message \|`,
+			`announcement of the .* \| is a (correction|retraction)`,
 		},
 		"self_release_replies": {
 			shortTree + relaying + conversations + `control = {weakness = "self_release_replies"}`,
-			`announcement of the message \|`,
+			`announcement of the message \| is a reply`,
 		},
 		"never_pull": {
 			shortTree + relaying + `control = {weakness = "never_pull"}
