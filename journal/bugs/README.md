@@ -151,6 +151,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
 - [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
 - [A node that missed heights missed a fork](fork-across-missing-heights.md)
+- [`forward` replaced a correction by its tip](forward-undoes-correction.md)
 - [A flood of frames took memory](frame-flood-grows-memory.md)
 - [Framed relays stayed excluded from a small network](framed-relays-stay-excluded.md)
 - [A damaged free list made a successful command erase desks](free-list-destroys-records.md)
@@ -260,6 +261,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A member that did not relay became a relay on a new computer](new-computer-publishes-address.md)
 - [New directories signed nothing if only the operator reached the old ones](new-directories-wait-for-a-cut-off-set.md)
 - [A new signing key on a returned primary undid its standby's revocation](new-key-bypasses-recovery.md)
+- [A desk that became a relay claimed the tips that it had skipped](new-relay-claims-skips.md)
 - [Relays that joined together never delivered an older channel](new-relays-drop-old-channel.md)
 - [A tip with many missing predecessors waited for the whole catch-up](new-tips-wait-for-catch-up.md)
 - [The service discarded the confirmation of `recover --no-network`](no-network-confirmation-discarded.md)
@@ -338,6 +340,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
 - [After a repeated `revoke` and a snapshot, `recover` revoked a desk that had returned](repeated-revoke-outlives-return.md)
 - [One member kept a tip from chosen relays](repeated-withdrawal-blocks-tip.md)
+- [`replies` and `search` printed an incomplete result without a word](replies-hide-gaps.md)
 - [The reserve did not cover the key files of many hours](reserve-too-small-for-key-files.md)
 - [A restart adopted a roster that the running desk had refused](restart-adopts-refused-roster.md)
 - [A stop just after a true gap added a false one](restart-after-gap-adds-false-gap.md)
@@ -348,9 +351,11 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a restart, a renewed tip that was delivered in a gap stayed pending](restart-forgets-gap-of-renewed-tip.md)
 - [A revoked desk with a cancelled pending key answers 429 after a restart](restart-forgets-refused-pending-key.md)
 - [Just after a start, an open channel was listed as exhausted](restart-lists-channel-as-exhausted.md)
+- [After a restart, an older correction could win](restart-repeats-revision.md)
 - [A restart of the service cleared the fault alarm for minutes](restart-resets-fault-ratio.md)
 - [A revoked login was valid again after a restart](restart-revives-login.md)
 - [On a full disk, a restart spent the reserve for erasures](restart-spends-erasure-reserve.md)
+- [A restarted desk with a budget got a needless time gap](restart-turns-skips-into-gap.md)
 - [A relay with a lost host's longer roster serves a revoked desk at each restart](restarted-relay-serves-revoked-desk.md)
 - [Revoked relays that started after a restoration confirmed the backup](restarted-relays-confirm-backup.md)
 - [A backup that was copied over a new `init` revived its cancelled invitations](restore-over-init-revives-invitations.md)
