@@ -170,7 +170,7 @@ func (cluster *loadedCluster) killNodes(indexes ...int) {
 	}
 }
 
-func (cluster *loadedCluster) checkEpoch(expectedNumber chain.EpochNumber, expectedSource chain.IndexSource) {
+func (cluster *loadedCluster) checkEpoch(expectedNumber uint32, expectedSource chain.IndexSource) {
 	cluster.t.Helper()
 	survey, err := cluster.SurveyDirectories(cluster.ctx)
 	checkNoError(cluster.t, err)

@@ -110,7 +110,7 @@ func (large *largeNode) start(b *testing.B) (pid int, kill func()) {
 func fillLogs(b *testing.B, operator keys.OperatorPrivate, messageCount, channelLength int, dataDirectories ...string) map[string]bool {
 	const listingsPerCheckpoint = 50
 	network, directoryKey := operator.Public().NetworkID(), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	epoch, err := chain.SignEpoch(operator, &chain.Epoch{Terms: make([]chain.Term, 1)}, chain.Header{}, chain.IndexInherited,
+	epoch, err := chain.SignEpoch(operator, 2, nil, chain.Header{}, chain.IndexInherited,
 		[]chain.Directory{{Key: chain.DirectoryKey(directoryKey.Public().(ed25519.PublicKey))}})
 	requireNoError(b, err)
 	head := &chain.Checkpoint{}
@@ -136,7 +136,7 @@ func fillLogs(b *testing.B, operator keys.OperatorPrivate, messageCount, channel
 		listings = append(listings, chain.Listing{ID: signed.ID(), Hour: signed.Hour(), Form: signed.Form(), PredecessorDistance: chain.Position(min(index%channelLength, 1))})
 		if len(listings) == listingsPerCheckpoint || index == messageCount-1 {
 			head, listings = chain.NewCheckpoint(chain.Header{
-				Epoch: epoch.Number(), Height: head.Height + 1, Previous: head.ComputeHash(), Time: loggedAt, Listed: chain.Range{First: head.Listed.End},
+				Epoch: epoch.ID(), Height: head.Height + 1, Previous: head.ComputeHash(), Time: loggedAt, Listed: chain.Range{First: head.Listed.End},
 				ReplicatedHeight: head.Height, ReplicatedEnd: head.Listed.End, ReplicatedTime: head.Time,
 			}, listings, nil), nil
 			head = head.WithSignatures([]chain.Signature{head.Sign(network, 0, directoryKey)})

@@ -1,12 +1,12 @@
 package appointment
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -175,17 +175,12 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base, false)) {
 		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
-	return chain.SignEpoch(appointment.Operator, skipNumbers(survey.Epoch, recorded), base, source, directories)
+	return chain.SignEpoch(appointment.Operator, newEpochID(max(survey.Epoch.ID(), recorded.ID())), survey.Epoch, base, source, directories)
 }
 
-// skipNumbers extends published by empty terms up to the number of recorded. Each may be nil. An epoch that no
-// answering relay has thus voids nothing, and a cut-off node that has it takes the next one.
-func skipNumbers(published, recorded *chain.Epoch) *chain.Epoch {
-	extended := *cmp.Or(published, &chain.Epoch{})
-	for extended.Number() < recorded.Number() {
-		extended.Terms = append(slices.Clip(extended.Terms), chain.Term{First: chain.MaxPosition})
-	}
-	return &extended
+// newEpochID returns an ID above highest. It differs between two hosts even if a fast clock has dated highest.
+func newEpochID(highest chain.EpochID) chain.EpochID {
+	return max(chain.EpochID(time.Now().UnixMicro()), highest+1+rand.N[chain.EpochID](1e6))
 }
 
 // findBase returns the head or, after a conflict, a checkpoint on which all relays that have one agree.
@@ -248,7 +243,7 @@ func (survey *Survey) hasHistory(base chain.Header) bool {
 // hasIndex asks the directories from base's epoch on. Their earlier answers can be older than base.
 // With needsMajority, a holder that is cut off from most relays does not count.
 func (survey *Survey) hasIndex(ctx context.Context, base chain.Header, needsMajority bool) bool {
-	for _, term := range slices.Backward(survey.Epoch.Terms[base.Epoch-1:]) {
+	for _, term := range slices.Backward(survey.Epoch.ListTermsFrom(base.Epoch)) {
 		var members []roster.Index
 		for _, directory := range term.Directories {
 			if survey.errors[directory.Member] == nil {
@@ -271,7 +266,7 @@ func (survey *Survey) hasIndex(ctx context.Context, base chain.Header, needsMajo
 // isIndexUnreachable reports whether a quorum of the epoch's directories reaches most relays, and no holder of their index does.
 func (survey *Survey) isIndexUnreachable(ctx context.Context, epoch *chain.Epoch) bool {
 	connected := slices.DeleteFunc(survey.listAnswering(ListMembers(epoch)), func(member roster.Index) bool { return survey.reports[member].IsCutOff })
-	return epoch.IndexSource == chain.IndexInherited && epoch.Base.Listed.End > epoch.Base.IndexStart && survey.Epoch.Number() == epoch.Number() &&
+	return epoch.IndexSource == chain.IndexInherited && epoch.Base.Listed.End > epoch.Base.IndexStart && survey.Epoch.ID() == epoch.ID() &&
 		len(connected) >= epoch.GetTerm().GetQuorum() && !survey.hasIndex(ctx, epoch.Base, true)
 }
 
@@ -279,9 +274,9 @@ func (survey *Survey) waitUntilSigning(ctx context.Context, relays []roster.Inde
 	for indexReachableAt := time.Now(); ; {
 		survey.callRelays(ctx, relays, Request{Epoch: epoch.Bytes()})
 		switch {
-		case survey.Epoch.Number() >= epoch.Number() && !bytes.Equal(survey.Epoch.Bytes(), epoch.Bytes()):
+		case survey.Epoch.ID() > epoch.ID():
 			return fmt.Errorf("another holder of the operator key has published epoch %d meanwhile; repeat the command on one host", survey.Epoch.Number())
-		case survey.Head.Epoch == epoch.Number():
+		case survey.Head.Epoch == epoch.ID():
 			return nil
 		case wait.Sleep(ctx, pollInterval) != nil:
 			return fmt.Errorf("epoch %d is published, but its directories have signed no checkpoint yet; unless they do soon, repeat the command, "+

@@ -86,7 +86,8 @@ func startFakeNetwork(t *testing.T) *fakeNetwork {
 // signEpoch records an epoch, and gives it to no relay.
 func (network *fakeNetwork) signEpoch(previous *chain.Epoch, base chain.Header) *chain.Epoch {
 	_, key := getDirectoryKey(0)
-	epoch, err := chain.SignEpoch(network.Operator, previous, base, chain.IndexInherited, []chain.Directory{{Key: key}})
+	recorded, _ := network.record.Read(network.Operator.Public())
+	epoch, err := chain.SignEpoch(network.Operator, recorded.ID()+1, previous, base, chain.IndexInherited, []chain.Directory{{Key: key}})
 	checkNoError(network.t, err)
 	checkNoError(network.t, network.record.write(epoch))
 	return epoch
@@ -123,7 +124,7 @@ func (network *fakeNetwork) appendCheckpoint(relay *fakeRelay, branch byte) {
 		previous = relay.checkpoints[count-1].Header
 	}
 	checkpoint := chain.NewCheckpoint(chain.Header{
-		Epoch: relay.epoch.Number(), Height: previous.Height + 1, Previous: previous.ComputeHash(),
+		Epoch: relay.epoch.ID(), Height: previous.Height + 1, Previous: previous.ComputeHash(),
 		Listed: chain.Range{First: previous.Listed.End}, ReplicatedHeight: previous.Height, ReplicatedEnd: previous.Listed.End,
 	}, []chain.Listing{{ID: message.ID{branch}}}, nil)
 	var signatures []chain.Signature
@@ -194,13 +195,13 @@ func TestForgedCheckpointIsNoBase(t *testing.T) {
 	}
 }
 
-func TestUnpublishedEpochKeepsItsNumberAndVoidsNothing(t *testing.T) {
+func TestUnpublishedEpochIsSupersededAndVoidsNothing(t *testing.T) {
 	network := startFakeNetwork(t)
-	network.signEpoch(network.relays[0].epoch, chain.Header{})
+	unpublished := network.signEpoch(network.relays[0].epoch, chain.Header{})
 	network.setChains(3, "aaa", "aaa")
 	epoch, err := network.publishEpoch(1)
-	if checkNoError(t, err); epoch.Number() != 3 || epoch.GetValidEnd(1) != 3 {
-		t.Errorf("epoch %d keeps %d positions of epoch 1; expected epoch 3 and 3 positions", epoch.Number(), epoch.GetValidEnd(1))
+	if checkNoError(t, err); epoch.ID() <= unpublished.ID() || epoch.GetValidEnd(1) != 3 {
+		t.Errorf("epoch %d keeps %d positions of epoch 1; expected an ID above %d and 3 positions", epoch.ID(), epoch.GetValidEnd(1), unpublished.ID())
 	}
 }
 
@@ -213,14 +214,14 @@ func TestListingsOfAnEpochThatOnlyAMinorityHasAreVoid(t *testing.T) {
 	for range 2 {
 		epoch, err := network.publishEpoch(0)
 		if checkNoError(t, err); epoch.GetValidEnd(1) != 4 {
-			t.Errorf("epoch %d keeps %d positions of epoch 1; expected 4", epoch.Number(), epoch.GetValidEnd(1))
+			t.Errorf("epoch %d keeps %d positions of epoch 1; expected 4", epoch.ID(), epoch.GetValidEnd(1))
 		}
-		checkErrorText(t, epoch.VerifyCheckpoint(network.Roster.NetworkID(), cutOff.checkpoints[0]), "unknown or repeated signer")
+		checkErrorText(t, epoch.VerifyCheckpoint(network.Roster.NetworkID(), cutOff.checkpoints[0]), "is not part of")
 	}
 }
 
 // The minority's chain is the longer one, and the same directory signs both.
-func TestTwoEpochsWithOneNumberAreAConflictThatTheMajorityWins(t *testing.T) {
+func TestLaterOfTwoEpochsWithOneNumberIsContinued(t *testing.T) {
 	network := startFakeNetwork(t)
 	network.setChains(9, "a")
 	first := network.relays[0].epoch
@@ -230,11 +231,7 @@ func TestTwoEpochsWithOneNumberAreAConflictThatTheMajorityWins(t *testing.T) {
 	}
 	network.relays[2].epoch = cutOff
 	network.setChains(9, "aaa", "aaa", "bbbbbb")
-	caller := Caller{network.Roster, NewOfflineSigner(network.Operator)}
-	if !caller.SurveyRelays(t.Context(), caller.SampleRelays(relayCount)).HasConflict {
-		t.Error("the survey shows no conflict")
-	}
-	expected := network.relays[0].checkpoints[1].Header
+	expected := network.relays[0].checkpoints[2].Header
 	epoch, err := network.publishEpoch(0)
 	if checkNoError(t, err); epoch.Number() != 3 || epoch.Base != expected {
 		t.Errorf("epoch %d has the base %+v; expected epoch 3 and %+v", epoch.Number(), epoch.Base, expected)
@@ -283,8 +280,8 @@ func TestNothingIsSignedWithoutAMajorityOrAKey(t *testing.T) {
 	network.transports[3].Close()
 	_, err = network.publishEpoch(1)
 	checkErrorText(t, err, "only 3 of 7 relays answer")
-	if recorded, err := network.record.Read(network.Operator.Public()); recorded.Number() != 1 {
-		t.Errorf("epoch %d is recorded, with error %v; expected 1", recorded.Number(), err)
+	if recorded, err := network.record.Read(network.Operator.Public()); recorded.ID() != 1 {
+		t.Errorf("epoch %d is recorded, with error %v; expected 1", recorded.ID(), err)
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 // Names in the directory that holds a network's roster file.
 const (
 	// RecordFileName holds the epoch that was signed last. It is written before any relay gets that
-	// epoch, so no crash makes two epochs share a number.
+	// epoch, so the next one supersedes it even after a crash and a step of the clock.
 	RecordFileName = "signed-epoch.bin"
 	// firstEpochFileName is read by a node at its start. A later epoch must never be: one that was
 	// signed but not published would void all checkpoints since.
@@ -88,7 +88,7 @@ func (record Record) CreateFirstEpoch(operator keys.OperatorPrivate, members []F
 		public := ed25519.NewKeyFromSeed(member.KeySeed[:]).Public().(ed25519.PublicKey)
 		directories = append(directories, chain.Directory{Member: member.Member, Key: chain.DirectoryKey(public)})
 	}
-	epoch, err := chain.SignEpoch(operator, nil, chain.Header{}, chain.IndexInherited, directories)
+	epoch, err := chain.SignEpoch(operator, 0, nil, chain.Header{}, chain.IndexInherited, directories)
 	if err == nil {
 		err = store.WriteFileAtomically(record.getPath(firstEpochFileName), epoch.Bytes(), config.SecretFileMode)
 	}

@@ -35,7 +35,7 @@ type Survey struct {
 	Head chain.Header
 	// IsFresh: a relay with Epoch receives new checkpoints.
 	IsFresh bool
-	// HasConflict: the relays prove or most of them report two chains under Epoch's number.
+	// HasConflict: the relays prove or most of them report two chains of Epoch.
 	HasConflict bool
 
 	caller  Caller
@@ -72,7 +72,7 @@ func (caller Caller) SurveyRelays(ctx context.Context, relays []roster.Index) *S
 // SurveyEpoch asks the directories of a known epoch, which may be nil.
 func (caller Caller) SurveyEpoch(ctx context.Context, known *chain.Epoch) *Survey {
 	survey := caller.SurveyRelays(ctx, ListMembers(known))
-	if known.Number() > survey.Epoch.Number() {
+	if known.ID() > survey.Epoch.ID() {
 		survey.Epoch, survey.Head, survey.IsFresh, survey.HasConflict = known, known.Base, false, false
 	}
 	return survey
@@ -111,29 +111,21 @@ func (survey *Survey) callRelays(ctx context.Context, relays []roster.Index, req
 	}
 }
 
-// findEpoch takes the highest epoch. If a host without the Record has signed a number twice, it takes the one that more relays have.
+// findEpoch takes the highest epoch, as every node does.
 func (survey *Survey) findEpoch() {
-	holderCounts, versionCounts := map[string]int{}, map[chain.EpochNumber]int{}
 	for _, report := range survey.reports {
-		holderCounts[string(report.Epoch)]++
-	}
-	for encoded, holderCount := range holderCounts {
-		epoch, err := chain.ParseEpoch([]byte(encoded), survey.caller.Roster.Operator())
-		if err != nil || epoch.Number() < survey.Epoch.Number() {
-			continue
-		}
-		if versionCounts[epoch.Number()]++; epoch.Number() > survey.Epoch.Number() || holderCount > holderCounts[string(survey.Epoch.Bytes())] {
+		if epoch, err := chain.ParseEpoch(report.Epoch, survey.caller.Roster.Operator()); err == nil && epoch.ID() > survey.Epoch.ID() {
 			survey.Epoch, survey.Head = epoch, epoch.Base
 		}
 	}
-	survey.IsFresh, survey.HasConflict = false, versionCounts[survey.Epoch.Number()] > 1
+	survey.IsFresh, survey.HasConflict = false, false
 }
 
 func (survey *Survey) findHead() {
 	hashes, conflictCount := map[chain.Height]chain.Hash{}, 0
 	for _, report := range survey.reports {
 		checkpoint := survey.verifyCheckpoint(report)
-		if checkpoint == nil || checkpoint.Epoch != survey.Epoch.Number() {
+		if checkpoint == nil || checkpoint.Epoch != survey.Epoch.ID() {
 			continue
 		}
 		if checkpoint.Height > survey.Head.Height {
@@ -179,7 +171,7 @@ type DirectoryStatus struct {
 func (survey *Survey) ListDirectories() (statuses []DirectoryStatus) {
 	for index, member := range ListMembers(survey.Epoch) {
 		report := survey.reports[member]
-		status := DirectoryStatus{Member: member, IsMonitor: survey.Head.Epoch == survey.Epoch.Number() && survey.Head.Monitor == member}
+		status := DirectoryStatus{Member: member, IsMonitor: survey.Head.Epoch == survey.Epoch.ID() && survey.Head.Monitor == member}
 		switch _, isRelay := survey.caller.Roster.RelayRank(member); {
 		case !isRelay:
 			status.State = StateUnlisted
@@ -206,5 +198,5 @@ func (survey *Survey) NeedsEpochAfter(latest *chain.Epoch) bool {
 	return slices.ContainsFunc(latest.GetTerm().Directories, func(directory chain.Directory) bool {
 		report, hasAnswered := survey.reports[directory.Member]
 		return hasAnswered && report.Key != directory.Key
-	}) || survey.Epoch.Number() < latest.Number() && len(survey.reports) >= len(latest.GetTerm().Directories)
+	}) || survey.Epoch.ID() < latest.ID() && len(survey.reports) >= len(latest.GetTerm().Directories)
 }

@@ -22,7 +22,7 @@ var errNotStarted = errors.New("the network has not started, so your own node is
 // DirectorySet describes the directories of the highest epoch.
 type DirectorySet struct {
 	// Epoch is 0 if the network has no directories.
-	Epoch       chain.EpochNumber `json:"epoch"`
+	Epoch       uint32            `json:"epoch"`
 	Directories []DirectoryReport `json:"directories"`
 	LiveCount   int               `json:"live_count"`
 	Quorum      int               `json:"quorum"`

@@ -34,7 +34,7 @@ type DirectoryHealth struct {
 // surveyDirectories is an observer of daemon.Options.
 func (server *server) surveyDirectories(ctx context.Context, getStatus func() node.Status) {
 	var names deskNames
-	var namedEpoch chain.EpochNumber
+	var namedEpoch chain.EpochID
 	for startedAt := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, directorySurveyInterval) {
 		state, status := server.state.Load(), getStatus().Chain
 		if state.newest == nil {
@@ -45,9 +45,9 @@ func (server *server) surveyDirectories(ctx context.Context, getStatus func() no
 		}
 		caller := appointment.Caller{Roster: state.newest, Signer: state.network.getSigner()}
 		survey := caller.SurveyEpoch(ctx, status.Epoch)
-		if names == nil || namedEpoch != survey.Epoch.Number() {
+		if names == nil || namedEpoch != survey.Epoch.ID() {
 			names, _ = server.operator.readDeskNames() // The indexes stand in for the names.
-			namedEpoch = survey.Epoch.Number()
+			namedEpoch = survey.Epoch.ID()
 		}
 		latest := DirectoryHealth{DirectorySet: describeDirectories(survey, names), OldestPooledSeconds: status.OldestPooledAge.Seconds()}
 		// The node's own view cannot be forged by a directory.

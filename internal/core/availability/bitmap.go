@@ -20,7 +20,7 @@ import (
 
 // FormatVersion is the version of the bitmap encoding:
 //
-//	version(1) rank(24) hop success(1) quiet flag(1) excluded count(4) Credential, one bit per member, lowest bit first signature(64)
+//	version(1) rank(28) hop success(1) quiet flag(1) excluded count(4) Credential, one bit per member, lowest bit first signature(64)
 const FormatVersion = 3
 
 const (

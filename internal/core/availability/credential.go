@@ -35,10 +35,11 @@ func NewCredential(checkpoint *chain.Checkpoint) Credential {
 // verify accepts a checkpoint that a later epoch has voided, because the nodes get that epoch at different times.
 func (credential *Credential) verify(network keys.NetworkID, epoch *chain.Epoch) error {
 	header := &credential.Header
-	if header.Epoch == 0 || header.Epoch > epoch.Number() || !hasMember(epoch.Terms[header.Epoch-1], header.Monitor) {
+	term := epoch.FindTerm(header.Epoch)
+	if !hasMember(term, header.Monitor) {
 		return errUnknownDirectory
 	}
-	term, hash := epoch.Terms[header.Epoch-1], header.ComputeHash()
+	hash := header.ComputeHash()
 	for index, signature := range credential.Signatures[:term.GetQuorum()] {
 		if index > 0 && signature.Signer <= credential.Signatures[index-1].Signer || !term.VerifySignature(network, hash, signature) {
 			return fmt.Errorf("the availability bitmap's checkpoint at height %d lacks a quorum of valid signatures", header.Height)
@@ -50,18 +51,18 @@ func (credential *Credential) verify(network keys.NetworkID, epoch *chain.Epoch)
 // rank orders the bitmaps, and an honest monitor signs one per rank. The credential's height is a fencing
 // token: once a monitor has signed, no bitmap of an earlier one counts, whatever its serial.
 //
-//	epoch(4) height(8) signer(4) serial(8)
+//	epoch(8) height(8) signer(4) serial(8)
 type rank [rankSize]byte
 
 const (
-	rankSignerOffset = 4 + 8
+	rankSignerOffset = 8 + 8
 	rankSerialOffset = rankSignerOffset + 4
 	rankSize         = rankSerialOffset + 8
 )
 
 func (credential *Credential) buildRank(serial uint64) (built rank) {
-	binary.BigEndian.PutUint32(built[:], uint32(credential.Header.Epoch))
-	binary.BigEndian.PutUint64(built[4:], uint64(credential.Header.Height))
+	binary.BigEndian.PutUint64(built[:], uint64(credential.Header.Epoch))
+	binary.BigEndian.PutUint64(built[8:], uint64(credential.Header.Height))
 	binary.BigEndian.PutUint32(built[rankSignerOffset:], uint32(credential.Header.Monitor))
 	binary.BigEndian.PutUint64(built[rankSerialOffset:], serial)
 	return built

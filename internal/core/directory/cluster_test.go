@@ -75,7 +75,7 @@ type cluster struct {
 }
 
 type signatureKey struct {
-	epoch  chain.EpochNumber
+	epoch  chain.EpochID
 	height chain.Height
 	member roster.Index
 }
@@ -139,7 +139,7 @@ func (c *cluster) signEpoch(base chain.Header, source chain.IndexSource, appoint
 		directories = append(directories, chain.Directory{Member: h.self, Key: chain.DirectoryKey(h.storage.GetKey()[ed25519.SeedSize:])})
 	}
 	var err error
-	if c.epoch, err = chain.SignEpoch(c.Operator, c.epoch, base, source, directories); err != nil {
+	if c.epoch, err = chain.SignEpoch(c.Operator, 0, c.epoch, base, source, directories); err != nil {
 		c.Fatal(err)
 	}
 	for ; c.head.Height > base.Height; c.head.Height-- {
@@ -205,7 +205,7 @@ func getDelay(a, b roster.Index) time.Duration {
 	return time.Duration(15+(a+b+a*b)*11%14*5) * time.Millisecond
 }
 
-func (c *cluster) recordSignature(epoch chain.EpochNumber, height chain.Height, member roster.Index, signature chain.Signature) {
+func (c *cluster) recordSignature(epoch chain.EpochID, height chain.Height, member roster.Index, signature chain.Signature) {
 	key := signatureKey{epoch, height, member}
 	if earlier, exists := c.signatures[key]; exists && earlier != signature {
 		c.Fatalf("directory %d has signed two checkpoints of height %d", member, height)
@@ -215,7 +215,7 @@ func (c *cluster) recordSignature(epoch chain.EpochNumber, height chain.Height, 
 
 func (c *cluster) sendMessage(from, to *host, payload []byte) bool {
 	if height, signature, isSignature := directory.ParseSignature(payload); isSignature {
-		c.recordSignature(from.Inbox.Chain.Epoch().Number(), height, from.self, signature)
+		c.recordSignature(from.Inbox.Chain.Epoch().ID(), height, from.self, signature)
 	}
 	if to.Directory == nil || from.isCutOff || to.isCutOff || !slices.Contains(to.peers, from.self) {
 		return false
@@ -340,7 +340,7 @@ func (c *cluster) gossipTo(h *host) {
 }
 
 func (c *cluster) recordCheckpoint(added *chain.Checkpoint) {
-	if added.Epoch != c.epoch.Number() {
+	if added.Epoch != c.epoch.ID() {
 		return
 	}
 	if known, exists := c.checkpoints[added.Height]; exists {
@@ -423,7 +423,7 @@ func (c *cluster) awaitSignature(timeout time.Duration, h *host) {
 	c.Helper()
 	height := c.head.Height
 	c.runUntil(timeout, fmt.Sprint("a signature of directory ", h.self), func() bool {
-		signature, exists := c.signatures[signatureKey{c.epoch.Number(), c.head.Height, h.self}]
+		signature, exists := c.signatures[signatureKey{c.epoch.ID(), c.head.Height, h.self}]
 		return exists && c.head.Height > height && c.epoch.GetTerm().VerifySignature(c.Roster.NetworkID(), c.head.ComputeHash(), signature)
 	})
 }

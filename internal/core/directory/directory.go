@@ -33,7 +33,7 @@ const (
 	idleTickInterval   = 250 * time.Millisecond
 )
 
-// messageKind starts a message between directories. The number of the sender's epoch follows it.
+// messageKind starts a message between directories. The digest of the sender's epoch follows it.
 type messageKind uint8
 
 const (
@@ -205,7 +205,7 @@ func (directory *Directory) followEpoch() {
 // checkpoint, it also links them with the earlier ones, which have the index.
 func (directory *Directory) updatePeers(isAppointed bool) {
 	epoch := directory.epoch
-	terms := epoch.Terms[max(directory.Inbox.Chain.Head().Epoch, 1)-1:]
+	terms := epoch.ListTermsFrom(directory.Inbox.Chain.Head().Epoch)
 	if !slices.ContainsFunc(terms, func(term chain.Term) bool { return directory.findOwnSigner(term) != noSigner }) {
 		terms = nil
 	} else if !isAppointed {
@@ -226,15 +226,15 @@ func (directory *Directory) updatePeers(isAppointed bool) {
 }
 
 func (directory *Directory) encodeMessage(kind messageKind, values ...any) []byte {
-	return codec.Append(codec.Append(make([]byte, 0, 64), uint8(kind), uint32(directory.epoch.Number())), values...)
+	return codec.Append(codec.Append(make([]byte, 0, 64), uint8(kind), uint32(directory.epoch.Digest())), values...)
 }
 
 // HandleMessage processes a wire.Frame.DirectoryMessage, and does not retain payload. It ignores an invalid one.
 func (directory *Directory) HandleMessage(now clock.Instant, from roster.Index, payload []byte) {
 	var kind messageKind
-	var number chain.EpochNumber
-	reader := codec.NewReader(payload, (*uint8)(&kind), (*uint32)(&number))
-	if !slices.Contains(directory.peers, from) || number != directory.epoch.Number() || directory.epoch != directory.Inbox.Chain.Epoch() {
+	var digest chain.EpochDigest
+	reader := codec.NewReader(payload, (*uint8)(&kind), (*uint32)(&digest))
+	if !slices.Contains(directory.peers, from) || digest != directory.epoch.Digest() || directory.epoch != directory.Inbox.Chain.Epoch() {
 		return
 	}
 	directory.now = now

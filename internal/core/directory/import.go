@@ -59,12 +59,12 @@ type pendingImport struct {
 }
 
 func getImportSignatureInput(network keys.NetworkID, epoch *chain.Epoch, batch []byte) []byte {
-	return codec.Append([]byte("treecast directory import"), network[:], uint32(epoch.Number()), batch)
+	return codec.Append([]byte("treecast directory import"), network[:], uint64(epoch.ID()), batch)
 }
 
 // isImporting is false before the epoch's first checkpoint, which closes the expired hours.
 func (seq *sequencer) isImporting() bool {
-	return seq.state.header.Import.IsOpen && seq.state.header.Epoch == seq.epoch.Number() && !seq.imported.last.IsLast
+	return seq.state.header.Import.IsOpen && seq.state.header.Epoch == seq.epoch.ID() && !seq.imported.last.IsLast
 }
 
 func (seq *sequencer) getImportCursor() uint64 {

@@ -23,7 +23,7 @@ const (
 
 // groupRecord names the epoch to which the stored raft state belongs.
 type groupRecord struct {
-	Epoch chain.EpochNumber
+	Epoch chain.EpochID
 	Hash  chain.Hash
 }
 
@@ -48,7 +48,7 @@ func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLo
 		return nil, err
 	}
 	var stored groupRecord
-	switch expected := (groupRecord{epoch.Number(), sha256.Sum256(epoch.Bytes())}); {
+	switch expected := (groupRecord{epoch.ID(), sha256.Sum256(epoch.Bytes())}); {
 	case hardStateValue != nil && !codec.Decode(groupValue, &stored):
 		return nil, fmt.Errorf("%w: its raft state names no epoch", errDamaged)
 	case stored.Epoch < expected.Epoch:

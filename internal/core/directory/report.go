@@ -67,7 +67,7 @@ type signedReport struct {
 }
 
 func (signed *signedReport) getSignatureInput(network keys.NetworkID, epoch *chain.Epoch) []byte {
-	return codec.Append([]byte("treecast directory report"), network[:], uint32(epoch.Number()), &signed.Report)
+	return codec.Append([]byte("treecast directory report"), network[:], uint64(epoch.ID()), &signed.Report)
 }
 
 func (signed *signedReport) isAuthentic(network keys.NetworkID, epoch *chain.Epoch) bool {

@@ -82,11 +82,11 @@ func (seq *sequencer) startCheckpoint(reports []signedReport) *state {
 	if next.parameters == (parameters{}) || isHalted(header) {
 		return nil
 	}
-	if header.Previous = previous.ComputeHash(); previous.Epoch != seq.epoch.Number() {
+	if header.Previous = previous.ComputeHash(); previous.Epoch != seq.epoch.ID() {
 		header.Previous = seq.epoch.Base.ComputeHash() // newState may have changed its copy.
 	}
 	next.steady.recordReport(next.getClock())
-	header.Epoch, header.Height, header.Listed.First = seq.epoch.Number(), previous.Height+1, previous.Listed.End
+	header.Epoch, header.Height, header.Listed.First = seq.epoch.ID(), previous.Height+1, previous.Listed.End
 	header.Time, header.HistoryHash = max(previous.Time, next.steady.Reported), previous.ExtendHistoryHash()
 	return next
 }

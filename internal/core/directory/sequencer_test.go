@@ -44,7 +44,7 @@ func newFixture(t testing.TB, directoryCount int) *fixture {
 		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(index)}, ed25519.SeedSize))
 		f.keys, directories = append(f.keys, key), append(directories, chain.Directory{Member: roster.Index(index), Key: chain.DirectoryKey(key[ed25519.SeedSize:])})
 	}
-	epoch, err := chain.SignEpoch(operator, nil, chain.Header{}, chain.IndexInherited, directories)
+	epoch, err := chain.SignEpoch(operator, 0, nil, chain.Header{}, chain.IndexInherited, directories)
 	if err != nil {
 		t.Fatal(err)
 	}

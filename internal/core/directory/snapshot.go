@@ -71,7 +71,7 @@ func (g *group) compactLog() error {
 		c.nextSaveAt = g.now.Local.Add(urgentSaveInterval)
 		g.Inbox.StoreProgress()
 	}
-	if stored.Head == nil || stored.Head.Epoch != g.epoch.Number() {
+	if stored.Head == nil || stored.Head.Epoch != g.epoch.ID() {
 		return nil
 	}
 	maxHeight, maxEnd := min(replicatedHeight, stored.Head.Height), stored.Done.FindMissing(c.snapshotEnd).First

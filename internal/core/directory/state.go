@@ -77,7 +77,7 @@ func encodeState(s *state, certified *chain.Checkpoint) []byte {
 func parseState(network keys.NetworkID, epoch *chain.Epoch, encoded []byte) (*state, *chain.Checkpoint) {
 	reader := codec.NewReader(encoded)
 	certified, err := chain.ParseCheckpoint(reader.ReadBytes())
-	if err != nil || certified.Epoch != epoch.Number() || epoch.VerifyCheckpoint(network, certified) != nil {
+	if err != nil || certified.Epoch != epoch.ID() || epoch.VerifyCheckpoint(network, certified) != nil {
 		return nil, nil
 	}
 	s := &state{header: certified.Header}

@@ -103,7 +103,7 @@ func (g *group) rebuildIndex() error {
 		header.IndexHash, g.isRebuilding = chunk.computeHash(), err != nil
 		return err
 	}
-	if head := g.Inbox.Chain.Head(); head.Epoch == g.epoch.Number() {
+	if head := g.Inbox.Chain.Head(); head.Epoch == g.epoch.ID() {
 		// The floor may have passed those checkpoints, but a quorum has the index by now.
 		g.transfer = newIndexTransfer(head)
 		return nil

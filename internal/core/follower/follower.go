@@ -76,7 +76,7 @@ func (follower *Follower) HasConflict() bool { return follower.hasConflict }
 // FindValidEnd returns the position from which next voids this node's listings. A checkpoint across the epoch's valid end
 // is of another branch, and void as a whole, because a new head would replace it before VerifyAncestors could read it.
 func (follower *Follower) FindValidEnd(next *chain.Epoch) (chain.Position, error) {
-	validEnd := next.GetValidEnd(follower.epoch.Number())
+	validEnd := next.GetValidEnd(follower.epoch.ID())
 	checkpoint, err := follower.ReadApplied(validEnd)
 	if checkpoint != nil && validEnd < follower.head.Listed.End {
 		validEnd = checkpoint.Listed.First
@@ -88,7 +88,7 @@ func (follower *Follower) FindValidEnd(next *chain.Epoch) (chain.Position, error
 func (follower *Follower) SetEpoch(next *chain.Epoch, validEnd chain.Position) {
 	follower.expectHistory(next.Base.Listed.End, next.Base.ExtendHistoryHash())
 	if follower.epoch != nil {
-		if validEnd < next.GetValidEnd(follower.epoch.Number()) {
+		if validEnd < next.GetValidEnd(follower.epoch.ID()) {
 			follower.firstAbandoned = min(follower.firstAbandoned, validEnd)
 		}
 		follower.stored.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})
@@ -117,7 +117,7 @@ func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoi
 	}
 	switch follower.hasConflict = follower.hasConflict || follower.isConflicting(added); {
 	case follower.hasConflict: // Positions are ambiguous until the next epoch.
-	case added.Epoch == follower.epoch.Number() && added.Height > follower.head.Height:
+	case added.Epoch == follower.epoch.ID() && added.Height > follower.head.Height:
 		if len(follower.recent) == recentCapacity {
 			follower.recent = slices.Delete(follower.recent, 0, 1)
 		}

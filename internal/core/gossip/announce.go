@@ -85,7 +85,7 @@ func (gossip *Gossip) announce(now clock.Local, neighbor *link) {
 	a.lastStatusAt, a.lastStatus = now, wire.Status{
 		SettledCount: neighbor.receiver.countSettled(),
 		PushLimit:    gossip.getPushLimit(neighbor),
-		Epoch:        gossip.Inbox.Chain.Epoch().Number(),
+		Epoch:        gossip.Inbox.Chain.Epoch().ID(),
 		Height:       gossip.Inbox.Chain.Head().Height,
 		Held:         gossip.Inbox.GetHeldRanges(),
 		HopSuccess:   gossip.environment.HopSuccess,

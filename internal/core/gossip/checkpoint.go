@@ -36,23 +36,23 @@ type headLink struct {
 	requestedAt, distrustedUntil clock.Local
 	// firstHeight is that of the neighbor's first Status of its epoch.
 	firstHeight chain.Height
-	sentEpoch   chain.EpochNumber
+	sentEpoch   chain.EpochID
 	// sentLossTime is the ReplicatedTime of the latest wire.Frame.Loss for the neighbor.
 	sentLossTime clock.Network
 	// The neighbor gets each height of servedEpoch once.
-	servedEpoch  chain.EpochNumber
+	servedEpoch  chain.EpochID
 	servedHeight chain.Height
 }
 
 func (gossip *Gossip) isOnSameEpoch(neighbor *link) bool {
-	return neighbor.hasStatus && neighbor.status.Epoch == gossip.Inbox.Chain.Epoch().Number()
+	return neighbor.hasStatus && neighbor.status.Epoch == gossip.Inbox.Chain.Epoch().ID()
 }
 
 // IsCurrent reports whether the node has recently had the head of most of its outbound neighbors.
 func (gossip *Gossip) IsCurrent(now clock.Local) bool { return now < gossip.heads.currentUntil }
 
 func (gossip *Gossip) updateCurrent(now clock.Local) {
-	epoch, height := gossip.Inbox.Chain.Epoch().Number(), gossip.Inbox.Chain.Head().Height
+	epoch, height := gossip.Inbox.Chain.Epoch().ID(), gossip.Inbox.Chain.Head().Height
 	isMatched := func(l *link) bool {
 		return l.isRegular() && l.hasStatus && now.Sub(l.heardAt) < helloTimeout && (l.status.Epoch < epoch || gossip.Inbox.Chain.HasConflict() ||
 			l.status.Epoch == epoch && l.heads.firstHeight <= height && l.status.Height <= height+maxHeadLag)
@@ -93,8 +93,8 @@ func (gossip *Gossip) sendEpoch(neighbor *link) {
 	if loss := gossip.Inbox.GetLoss(); loss.ReplicatedTime > neighbor.heads.sentLossTime && gossip.isOnSameEpoch(neighbor) {
 		neighbor.heads.sentLossTime, gossip.getFrame(neighbor).Loss = loss.ReplicatedTime, new(*loss)
 	}
-	if epoch := gossip.Inbox.Chain.Epoch(); neighbor.hasStatus && epoch.Number() > max(neighbor.status.Epoch, neighbor.heads.sentEpoch) {
-		neighbor.heads.sentEpoch, gossip.getFrame(neighbor).Epoch = epoch.Number(), epoch.Bytes()
+	if epoch := gossip.Inbox.Chain.Epoch(); neighbor.hasStatus && epoch.ID() > max(neighbor.status.Epoch, neighbor.heads.sentEpoch) {
+		neighbor.heads.sentEpoch, gossip.getFrame(neighbor).Epoch = epoch.ID(), epoch.Bytes()
 	}
 }
 
@@ -174,7 +174,7 @@ func (reply *checkpointReply) addCheckpoint(added *chain.Checkpoint) {
 
 func (gossip *Gossip) serveHeads(now clock.Local, neighbor *link, after chain.Height) {
 	state, reply := &neighbor.heads, checkpointReply{}
-	if epoch := gossip.Inbox.Chain.Epoch().Number(); epoch != state.servedEpoch {
+	if epoch := gossip.Inbox.Chain.Epoch().ID(); epoch != state.servedEpoch {
 		state.servedEpoch, state.servedHeight = epoch, 0
 	}
 	for _, checkpoint := range gossip.selectHeads(max(after, state.servedHeight)) {

@@ -21,7 +21,7 @@ type epochChange struct {
 // HandleEpoch moves to a verified epoch of this network, unless the node has that one or a higher one.
 // The messages whose listings it voids return to the pool, so that the new directories list them again.
 func (inbox *Inbox) HandleEpoch(now clock.Instant, next *chain.Epoch) {
-	if next.Number() <= max(inbox.Chain.Epoch().Number(), inbox.epochChange.next.Number()) {
+	if next.ID() <= max(inbox.Chain.Epoch().ID(), inbox.epochChange.next.ID()) {
 		return
 	}
 	inbox.now = inbox.selectTime(now)
@@ -47,7 +47,7 @@ func (inbox *Inbox) finishEpochChange() bool {
 	if gap, current := change.next.Gap, inbox.Chain.Epoch(); gap.Until != 0 && (current == nil || gap != current.Gap) {
 		inbox.appendGap(Gap{From: gap.From, Until: gap.Until})
 	}
-	if void.First < change.next.GetValidEnd(inbox.Chain.Epoch().Number()) {
+	if void.First < change.next.GetValidEnd(inbox.Chain.Epoch().ID()) {
 		inbox.completeUntil = 0 // It is that of another branch.
 	}
 	voidHead := inbox.Chain.GetHeadCheckpoint()

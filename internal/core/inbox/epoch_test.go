@@ -55,7 +55,7 @@ func TestEpochThatDiscardsTheHistoryCausesAGap(t *testing.T) {
 	for _, isMissed := range []bool{false, true} {
 		network := newTestNetwork(t)
 		d := newDeskOf(t, network)
-		epoch, err := chain.SignEpoch(network.Operator, d.signer.Epoch, d.Chain.Head().WithoutHistory(d.now.Network), chain.IndexFromFloor, d.signer.Epoch.GetTerm().Directories)
+		epoch, err := chain.SignEpoch(network.Operator, 0, d.signer.Epoch, d.Chain.Head().WithoutHistory(d.now.Network), chain.IndexFromFloor, d.signer.Epoch.GetTerm().Directories)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -112,11 +112,9 @@ func TestPositionsOfAnAbandonedBranchAreUndone(t *testing.T) {
 
 					d.signer = majority
 					if d.listBranch(majority, append(shapes[1], 0, 0, 0, 0)); cause != sameEpoch {
-						second := chain.Term{First: chain.MaxPosition}
-						if cause == sharedNumber {
-							second = majority.StartEpoch(len(majority.Checkpoints)).GetTerm()
+						if majority.MinEpochID = 3; cause == sharedNumber {
+							majority.StartEpoch(len(majority.Checkpoints))
 						}
-						majority.Epoch = &chain.Epoch{Terms: []chain.Term{majority.Epoch.Terms[0], second}}
 						d.HandleEpoch(d.now, majority.StartEpoch(len(majority.Checkpoints)))
 					}
 					majority.Replicate()

@@ -38,7 +38,7 @@ func (f *fixture) resetNetwork() {
 // signEpoch voids the checkpoints after base.
 func (f *fixture) signEpoch(base chain.Header) {
 	d := &f.directory
-	epoch, err := chain.SignEpoch(d.operator, d.epoch, base, chain.IndexInherited, []chain.Directory{{Key: chain.DirectoryKey(directoryKey[ed25519.SeedSize:])}})
+	epoch, err := chain.SignEpoch(d.operator, 0, d.epoch, base, chain.IndexInherited, []chain.Directory{{Key: chain.DirectoryKey(directoryKey[ed25519.SeedSize:])}})
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -64,7 +64,7 @@ func (f *fixture) signCheckpoint(listed ...*message.Message) *chain.Checkpoint {
 	if len(d.checkpoints) > 0 {
 		header.Previous = d.checkpoints[len(d.checkpoints)-1].Hash()
 	}
-	header.Epoch, header.Height, header.ReplicatedHeight = d.epoch.Number(), header.Height+1, header.Height
+	header.Epoch, header.Height, header.ReplicatedHeight = d.epoch.ID(), header.Height+1, header.Height
 	header.Time, header.Listed.First = max(header.Time, f.getTime().Network), header.Listed.End
 	checkpoint := chain.NewCheckpoint(header, listings, d.rejections)
 	checkpoint = checkpoint.WithSignatures([]chain.Signature{checkpoint.Sign(f.Roster.NetworkID(), 0, directoryKey)})

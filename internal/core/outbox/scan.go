@@ -19,7 +19,9 @@ const (
 // scanner is the search of the chain for the outbox's messages. It reads only what the node has fetched anyway.
 type scanner struct {
 	// epoch is the one to which all positions in the outbox refer.
-	epoch chain.EpochNumber
+	epoch chain.EpochID
+	// followedEpoch is nil until the node has had that epoch in this process.
+	followedEpoch *chain.Epoch
 	// head is the newest checkpoint whose rejections have been read.
 	head chain.Header
 	// scanned has the positions that need no further search. Those that the node still fetches are holes in it.
@@ -47,7 +49,7 @@ func newScanner(snapshot Snapshot) scanner {
 
 // hasCurrentEpoch is false while the log lacks the outbox's epoch, as after a crash.
 func (outbox *Outbox) hasCurrentEpoch() bool {
-	return outbox.scanner.epoch == outbox.Inbox.Chain.Epoch().Number()
+	return outbox.scanner.epoch == outbox.Inbox.Chain.Epoch().ID()
 }
 
 // isScanned reports whether all positions from first to the head have been searched.
@@ -67,13 +69,14 @@ func (outbox *Outbox) getSearchStart() chain.Position {
 // followChain applies the checkpoints that the node has received since the last call.
 func (outbox *Outbox) followChain(now clock.Instant) {
 	s, followed := &outbox.scanner, outbox.Inbox.Chain
-	if epoch := followed.Epoch(); epoch.Number() > s.epoch {
-		outbox.voidPositions(epoch.GetValidEnd(s.epoch))
-		s.epoch, s.head = epoch.Number(), chain.Header{}
+	if epoch := followed.Epoch(); epoch.ID() > s.epoch {
+		outbox.voidPositions(max(epoch.GetValidEnd(s.epoch), epoch.FindFork(s.followedEpoch).End))
+		s.epoch, s.head = epoch.ID(), chain.Header{}
 	}
 	if !outbox.hasCurrentEpoch() {
 		return
 	}
+	s.followedEpoch = followed.Epoch()
 	if first := followed.TakeAbandoned(); first < chain.MaxPosition {
 		outbox.voidPositions(first)
 	}

@@ -141,7 +141,7 @@ type Snapshot struct {
 	// Epoch and ScannedEnd, it is also 0 if no channel is open and nothing is pending.
 	CurrentUntil clock.Network
 	// Epoch is the one to which all positions refer.
-	Epoch chain.EpochNumber
+	Epoch chain.EpochID
 	// ScannedEnd: no earlier position lists a broadcast of an open channel that the snapshot lacks.
 	ScannedEnd chain.Position
 	// Records are in submission order.

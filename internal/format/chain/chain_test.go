@@ -33,7 +33,7 @@ func listDirectories(members ...int) (directories []chain.Directory) {
 
 func signEpoch(t testing.TB, previous *chain.Epoch, base chain.Header, members ...int) *chain.Epoch {
 	t.Helper()
-	epoch, err := chain.SignEpoch(operator, previous, base, chain.IndexInherited, listDirectories(members...))
+	epoch, err := chain.SignEpoch(operator, 0, previous, base, chain.IndexInherited, listDirectories(members...))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,7 +93,7 @@ func TestRetiredDirectoriesVerifyOnlyTheirPositionsAboveTheFloor(t *testing.T) {
 	if first.VerifyCheckpoint(network, void) != nil || second.VerifyCheckpoint(network, kept) != nil || second.VerifyCheckpoint(network, void) == nil {
 		t.Error("the second epoch does not void exactly the checkpoint after its base")
 	}
-	if _, err := chain.SignEpoch(operator, second, void.Header, chain.IndexInherited, listDirectories(2)); err == nil {
+	if _, err := chain.SignEpoch(operator, 0, second, void.Header, chain.IndexInherited, listDirectories(2)); err == nil {
 		t.Error("a void checkpoint became a base")
 	}
 	third := signEpoch(t, second, chain.Header{Epoch: 2, Listed: chain.Range{First: 3, End: 3}, ReplicatedEnd: 3, Floor: 2}, 2)
@@ -104,7 +104,7 @@ func TestRetiredDirectoriesVerifyOnlyTheirPositionsAboveTheFloor(t *testing.T) {
 
 func TestEpochRefusesSetsThatOneDirectoryCanFork(t *testing.T) {
 	for expected, members := range map[string][]int{"has 3 directories": {0, 1, 2}, "has 0 directories": {}, "twice": {0, 1, 2, 2}} {
-		if _, err := chain.SignEpoch(operator, nil, chain.Header{}, chain.IndexInherited, listDirectories(members...)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := chain.SignEpoch(operator, 0, nil, chain.Header{}, chain.IndexInherited, listDirectories(members...)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the members %v cause %v; expected an error with %q", members, err, expected)
 		}
 	}

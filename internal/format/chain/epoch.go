@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -34,10 +35,27 @@ type Directory struct {
 
 // Term is the part of the chain that one epoch has listed.
 type Term struct {
-	// First is the Listed.End of that epoch's base, or MaxPosition if the chain went on without that epoch.
-	First Position
-	// Directories is empty in such a term, and in an earlier one that lies below the floor.
+	ID EpochID
+	// Start is where it leaves the earlier terms.
+	Start Fork
+	// Directories is empty in an earlier term that lies below the floor.
 	Directories []Directory
+}
+
+// Fork is the point up to which two branches of the chain are the same.
+type Fork struct {
+	// End is the first position at which they can differ. Neither has listed that one before Time.
+	End  Position
+	Time clock.Network
+}
+
+// findFork returns the earliest Start of terms.
+func findFork(terms []Term) Fork {
+	fork := Fork{MaxPosition, math.MaxInt64}
+	for _, term := range terms {
+		fork = Fork{min(fork.End, term.Start.End), min(fork.Time, term.Start.Time)}
+	}
+	return fork
 }
 
 // GetQuorum returns the number of signatures that a checkpoint needs. Any two quorums
@@ -69,7 +87,7 @@ type Epoch struct {
 	IndexSource IndexSource
 	// Gap spans the times in which this or an earlier epoch may have lost accepted messages, or is zero.
 	Gap struct{ From, Until clock.Network }
-	// Terms has one element for each epoch up to this one.
+	// Terms has one element for each epoch from which this one descends, and its own, in ascending order of ID.
 	Terms []Term
 
 	hash    Hash
@@ -77,7 +95,8 @@ type Epoch struct {
 }
 
 // SignEpoch returns the epoch after previous. For the first, previous is nil and base lists nothing.
-func SignEpoch(operator keys.OperatorPrivate, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
+// Its ID is the lowest from minID on that exceeds that of previous.
+func SignEpoch(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
 	previous = cmp.Or(previous, &Epoch{})
 	if base.Floor < previous.Base.Floor {
 		return nil, fmt.Errorf("the base has floor %d, but epoch %d has retired the keys of the positions before %d", base.Floor, previous.Number(), previous.Base.Floor)
@@ -89,16 +108,15 @@ func SignEpoch(operator keys.OperatorPrivate, previous *Epoch, base Header, sour
 		}
 		gap.Until = base.FloorTime
 	}
-	encoded := codec.Append(nil, epochMagic, &base, source, gap, previous.Number()+1)
-	for index := range previous.Number() {
-		term := previous.Terms[index]
+	terms := append(slices.Clip(previous.Terms), Term{max(minID, previous.ID()+1), Fork{base.Listed.End, base.ReplicatedTime}, directories})
+	encoded := codec.Append(nil, epochMagic, &base, source, gap, uint32(len(terms)))
+	for _, term := range terms {
 		// The last term's directories hold the index. Retired keys must not verify anything else for ever.
-		if previous.GetValidEnd(index+1) <= base.Floor {
+		if term.ID < previous.ID() && previous.GetValidEnd(term.ID) <= base.Floor {
 			term.Directories = nil
 		}
-		encoded = codec.AppendList(codec.Append(encoded, term.First), term.Directories)
+		encoded = codec.AppendList(codec.Append(encoded, term.ID, term.Start), term.Directories)
 	}
-	encoded = codec.AppendList(codec.Append(encoded, base.Listed.End), directories)
 	return ParseEpoch(append(encoded, operator.Sign(sha256.Sum256(encoded))...), operator.Public())
 }
 
@@ -116,12 +134,12 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 	if len(encoded) > MaxEpochSize || !bytes.HasPrefix(encoded, epochMagic[:]) {
 		return nil, fmt.Errorf("not an epoch of version 1 with at most %d bytes", MaxEpochSize)
 	}
-	var number EpochNumber
+	var termCount uint32
 	epoch := &Epoch{}
-	reader := codec.NewReader(encoded[len(epochMagic):], &epoch.Base, &epoch.IndexSource, &epoch.Gap, &number)
-	for reader.Err == nil && epoch.Number() < number {
+	reader := codec.NewReader(encoded[len(epochMagic):], &epoch.Base, &epoch.IndexSource, &epoch.Gap, &termCount)
+	for reader.Err == nil && epoch.Number() < termCount {
 		var term Term
-		reader.ReadValues(&term.First)
+		reader.ReadValues(&term.ID, &term.Start)
 		term.Directories = codec.ReadList[Directory](reader)
 		epoch.Terms = append(epoch.Terms, term)
 	}
@@ -137,8 +155,15 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 }
 
 func (epoch *Epoch) validate() error {
-	if epoch.Base.Epoch >= epoch.Number() || epoch.GetTerm().First != epoch.Base.Listed.End || epoch.IndexSource > IndexFromFloor {
-		return fmt.Errorf("epoch %d does not follow its base of epoch %d, or has the unknown index source %d", epoch.Number(), epoch.Base.Epoch, epoch.IndexSource)
+	var previousID EpochID
+	for _, term := range epoch.Terms {
+		if term.ID <= previousID {
+			return fmt.Errorf("a term has the ID %d; expected more than %d", term.ID, previousID)
+		}
+		previousID = term.ID
+	}
+	if epoch.Base.Epoch >= epoch.ID() || epoch.GetTerm().Start.End != epoch.Base.Listed.End || epoch.IndexSource > IndexFromFloor {
+		return fmt.Errorf("epoch %d does not follow its base of epoch %d, or has the unknown index source %d", epoch.ID(), epoch.Base.Epoch, epoch.IndexSource)
 	}
 	if validEnd := epoch.GetValidEnd(epoch.Base.Epoch); epoch.Base.Listed.End > validEnd {
 		return fmt.Errorf("the base lists up to position %d, but its epoch %d is void from %d on", epoch.Base.Listed.End, epoch.Base.Epoch, validEnd)
@@ -158,15 +183,23 @@ func (epoch *Epoch) validate() error {
 // Bytes returns the signed encoding. The caller must not modify it.
 func (epoch *Epoch) Bytes() []byte { return epoch.encoded }
 
-// Number returns 0 for a nil Epoch.
-func (epoch *Epoch) Number() EpochNumber {
+// ID returns 0 for a nil Epoch.
+func (epoch *Epoch) ID() EpochID {
+	if epoch.Number() == 0 {
+		return 0
+	}
+	return epoch.GetTerm().ID
+}
+
+// Number returns the count of terms, by which people refer to the epoch, or 0 for a nil Epoch. It is not unique.
+func (epoch *Epoch) Number() uint32 {
 	if epoch == nil {
 		return 0
 	}
-	return EpochNumber(len(epoch.Terms))
+	return uint32(len(epoch.Terms))
 }
 
-// EpochDigest tells apart the epochs that an operator has signed under one number.
+// EpochDigest stands for an epoch in a probe reply.
 type EpochDigest uint32
 
 // Digest returns 0 for a nil epoch.
@@ -180,27 +213,49 @@ func (epoch *Epoch) Digest() EpochDigest {
 // GetTerm returns the epoch's own term.
 func (epoch *Epoch) GetTerm() Term { return epoch.Terms[len(epoch.Terms)-1] }
 
-// GetValidEnd returns the position from which the listings of the epoch with this number are void.
-func (epoch *Epoch) GetValidEnd(number EpochNumber) Position {
-	if number > epoch.Number() {
-		return 0
+// ListTermsFrom returns the terms with an ID from id on. The caller must not modify them.
+func (epoch *Epoch) ListTermsFrom(id EpochID) []Term {
+	if epoch == nil {
+		return nil
 	}
-	end := Position(MaxPosition)
-	for _, later := range epoch.Terms[number:] {
-		end = min(end, later.First)
-	}
-	return end
+	index, _ := slices.BinarySearchFunc(epoch.Terms, id, func(term Term, id EpochID) int { return cmp.Compare(term.ID, id) })
+	return epoch.Terms[index:]
 }
 
-// Contains reports whether a header of this or an earlier epoch is not void.
+// FindTerm returns the zero Term unless the epoch has id, or descends from the one with id.
+func (epoch *Epoch) FindTerm(id EpochID) Term {
+	if terms := epoch.ListTermsFrom(id); len(terms) > 0 && terms[0].ID == id {
+		return terms[0]
+	}
+	return Term{}
+}
+
+// GetValidEnd returns the position from which the listings of the epoch with id are void.
+func (epoch *Epoch) GetValidEnd(id EpochID) Position {
+	if epoch.FindTerm(id).ID == 0 {
+		return 0
+	}
+	return findFork(epoch.ListTermsFrom(id + 1)).End
+}
+
+// FindFork returns where the chains of two epochs part. Neither needs to descend from the other, and other may be nil.
+func (epoch *Epoch) FindFork(other *Epoch) Fork {
+	own, others := epoch.Terms, other.ListTermsFrom(0)
+	for len(own) > 0 && len(others) > 0 && own[0].ID == others[0].ID {
+		own, others = own[1:], others[1:]
+	}
+	return findFork(slices.Concat(own, others))
+}
+
+// Contains reports whether a header is of one of the terms, and not void.
 func (epoch *Epoch) Contains(header *Header) bool {
-	return header.Epoch > 0 && header.Epoch <= epoch.Number() && header.Listed.End <= epoch.GetValidEnd(header.Epoch)
+	return epoch.FindTerm(header.Epoch).ID > 0 && header.Listed.End <= epoch.GetValidEnd(header.Epoch)
 }
 
 // VerifyCheckpoint checks that the epoch contains checkpoint, and that a quorum has signed it.
 func (epoch *Epoch) VerifyCheckpoint(network keys.NetworkID, checkpoint *Checkpoint) error {
 	if !epoch.Contains(&checkpoint.Header) {
-		return fmt.Errorf("checkpoint %d of epoch %d is not part of epoch %d", checkpoint.Height, checkpoint.Epoch, epoch.Number())
+		return fmt.Errorf("checkpoint %d of epoch %d is not part of epoch %d", checkpoint.Height, checkpoint.Epoch, epoch.ID())
 	}
 	return epoch.verifyQuorum(network, checkpoint)
 }
@@ -209,7 +264,7 @@ func (epoch *Epoch) verifyQuorum(network keys.NetworkID, checkpoint *Checkpoint)
 	if verified := checkpoint.verifiedEpoch.Load(); verified != nil && *verified == epoch.hash {
 		return nil
 	}
-	term := epoch.Terms[checkpoint.Epoch-1]
+	term := epoch.FindTerm(checkpoint.Epoch)
 	if len(checkpoint.Signatures) != term.GetQuorum() {
 		return fmt.Errorf("checkpoint %d has %d signatures; expected %d", checkpoint.Height, len(checkpoint.Signatures), term.GetQuorum())
 	}

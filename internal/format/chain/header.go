@@ -21,8 +21,9 @@ const MaxPosition = 1 << 62
 // Height numbers the checkpoints. The first of an epoch follows that epoch's base.
 type Height uint64
 
-// EpochNumber numbers the epochs, starting at 1.
-type EpochNumber uint32
+// EpochID identifies and orders the epochs. After a network's first, it is the microsecond of the appointment,
+// so that two hosts of the operator do not share one.
+type EpochID uint64
 
 // Hash is a SHA-256 digest.
 type Hash [sha256.Size]byte
@@ -53,7 +54,7 @@ const (
 
 // Header is a checkpoint without its verdicts. Its fields are encoded in this order.
 type Header struct {
-	Epoch  EpochNumber
+	Epoch  EpochID
 	Height Height
 	// Previous is the hash of the header at Height - 1.
 	Previous Hash

@@ -18,7 +18,7 @@ func (checkpoint *Checkpoint) GetSignedHeader() SignedHeader {
 
 // VoidsReplicated reports whether a quorum of an earlier term has signed that positions are replicated which the epoch voids.
 func (epoch *Epoch) VoidsReplicated(network keys.NetworkID, signed *SignedHeader) bool {
-	if signed.Epoch == 0 || signed.Epoch >= epoch.Number() || signed.ReplicatedEnd <= epoch.GetValidEnd(signed.Epoch) || int(signed.SignatureCount) > len(signed.Signatures) {
+	if signed.Epoch == 0 || signed.Epoch >= epoch.ID() || signed.ReplicatedEnd <= epoch.GetValidEnd(signed.Epoch) || int(signed.SignatureCount) > len(signed.Signatures) {
 		return false
 	}
 	checkpoint := &Checkpoint{Header: signed.Header, Signatures: signed.Signatures[:signed.SignatureCount], hash: signed.ComputeHash()}

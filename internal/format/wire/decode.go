@@ -63,7 +63,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	if parts&hasStatus != 0 {
 		frame.Status = &Status{
 			SettledCount: reader.readVarint("settled count", math.MaxInt64),
-			Epoch:        chain.EpochNumber(reader.readVarint("epoch", math.MaxUint32)),
+			Epoch:        chain.EpochID(reader.readVarint("epoch", math.MaxUint64)),
 			Height:       reader.readHeight(),
 			Held:         [...]chain.Range{reader.readRange(), reader.readRange()},
 			HopSuccess:   reader.readByte(),

@@ -123,7 +123,7 @@ type Status struct {
 	// PushLimit is the number of Pushes that the sender takes on this link, counted from its start.
 	PushLimit uint64
 	// Epoch and Height are those of the sender's head.
-	Epoch  chain.EpochNumber
+	Epoch  chain.EpochID
 	Height chain.Height
 	// Held has the oldest and the newest run of positions whose checkpoints and bodies the sender can serve.
 	Held [2]chain.Range

@@ -14,7 +14,7 @@ import (
 
 const checkpointSuffix = ".checkpoints"
 
-func newCheckpoint(epoch chain.EpochNumber, first chain.Position, count int) *chain.Checkpoint {
+func newCheckpoint(epoch chain.EpochID, first chain.Position, count int) *chain.Checkpoint {
 	return chain.NewCheckpoint(chain.Header{Epoch: epoch, Listed: chain.Range{First: first}}, make([]chain.Listing, count), nil)
 }
 

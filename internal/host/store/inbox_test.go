@@ -40,7 +40,7 @@ func runDesk(t *testing.T, run func(*testing.T, *desk)) {
 }
 
 func (d *desk) startInbox() {
-	epoch, err := chain.SignEpoch(d.network.Operator, nil, chain.Header{}, chain.IndexInherited, []chain.Directory{{Key: chain.DirectoryKey(directoryKey[ed25519.SeedSize:])}})
+	epoch, err := chain.SignEpoch(d.network.Operator, 0, nil, chain.Header{}, chain.IndexInherited, []chain.Directory{{Key: chain.DirectoryKey(directoryKey[ed25519.SeedSize:])}})
 	requireNoError(d.t, err)
 	d.inbox = inbox.New(inbox.Config{Roster: d.network.Roster, Log: d.Log(), Counters: &counter.Set{}})
 	d.inbox.HandleEpoch(d.now, epoch)
@@ -212,7 +212,7 @@ func TestHeadReplacesAVoidCheckpointAfterARestart(t *testing.T) {
 	runDesk(t, func(t *testing.T, d *desk) {
 		d.listMessages(signChannel("void")...)
 		first := d.inbox.Chain.Epoch()
-		second, err := chain.SignEpoch(d.network.Operator, first, chain.Header{}, chain.IndexInherited, first.GetTerm().Directories)
+		second, err := chain.SignEpoch(d.network.Operator, 0, first, chain.Header{}, chain.IndexInherited, first.GetTerm().Directories)
 		requireNoError(t, err)
 		d.inbox.HandleEpoch(d.now, second)
 		d.runFor(time.Second)

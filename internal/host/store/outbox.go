@@ -83,7 +83,7 @@ type storedRun struct {
 type storedLogLosses [16]byte
 
 type storedScan struct {
-	Epoch      chain.EpochNumber
+	Epoch      chain.EpochID
 	ScannedEnd chain.Position
 }
 

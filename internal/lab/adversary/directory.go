@@ -53,7 +53,7 @@ func (behavior *usurper) RewriteActions(now clock.Local, actions *node.Actions) 
 	if behavior.hasLed = behavior.hasLed || behavior.directory.GetStatus(now).Directory.IsLeader; !behavior.hasLed {
 		behavior.directory.RewriteSentFrames(actions, raiseTerm)
 	}
-	if behavior.directory.Node.Log.StoredProgress().Epoch.Number() > 1 {
+	if behavior.directory.Node.Log.StoredProgress().Epoch.ID() > 1 {
 		behavior.directory.behavior = Honest{}
 	}
 }

@@ -79,7 +79,7 @@ func (checker *Checker) isFaultyDirectory(member roster.Index, span interval) bo
 
 // canFork reports whether two directories of the epoch with this number, or its only one, were corrupt or
 // rolled back. A bound derived from Term.GetQuorum would excuse a build with a wrong quorum.
-func (checker *Checker) canFork(number chain.EpochNumber) bool {
+func (checker *Checker) canFork(number chain.EpochID) bool {
 	epochs := checker.chain.epochs
 	span, term, faultyCount := interval{epochs[number-1].at, forever}, epochs[number-1].GetTerm(), 0
 	if int(number) < len(epochs) {
@@ -122,7 +122,7 @@ func (checker *Checker) checkHeaders(report *Report) (isForked bool) {
 		}
 	}
 	for index, epoch := range checker.chain.epochs {
-		if forks[index].count > 0 && checker.canFork(epoch.Number()) {
+		if forks[index].count > 0 && checker.canFork(epoch.ID()) {
 			report.addOmission(true, "all", "the chain has forked at %s, with more faulty directories than a quorum tolerates", forks[index].example)
 			isForked = true
 			continue
@@ -153,7 +153,7 @@ type listingIndex struct {
 }
 
 type epochPosition struct {
-	epoch    chain.EpochNumber
+	epoch    chain.EpochID
 	position chain.Position
 }
 

@@ -32,7 +32,7 @@ func (recorder *Recorder) RecordGapInterval(at time.Duration, from, until clock.
 }
 
 // RecordProgress records the positions that the peer's disk finally has as done, and those of them that lie in gaps.
-func (recorder *Recorder) RecordProgress(at time.Duration, epoch chain.EpochNumber, done, gaps chain.RangeSet) {
+func (recorder *Recorder) RecordProgress(at time.Duration, epoch chain.EpochID, done, gaps chain.RangeSet) {
 	recorder.epoch, recorder.delivered, recorder.gaps = epoch, slices.Clone(done), gaps
 	for _, gap := range gaps {
 		recorder.delivered.Remove(gap)
@@ -190,7 +190,7 @@ func (checker *Checker) hasFloorReached(claim floorClaim) bool {
 func (checker *Checker) isGapOfLoss(claim floorClaim) bool {
 	return claim.floor == 0 && slices.ContainsFunc(checker.chain.checkpoints, func(void signedCheckpoint) bool {
 		return void.ReplicatedTime == claim.floorTime && slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool {
-			return signed.at <= claim.at && signed.Number() > void.Epoch && void.ReplicatedEnd > signed.GetValidEnd(void.Epoch)
+			return signed.at <= claim.at && signed.ID() > void.Epoch && void.ReplicatedEnd > signed.GetValidEnd(void.Epoch)
 		})
 	})
 }

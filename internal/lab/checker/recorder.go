@@ -96,7 +96,7 @@ type Recorder struct {
 	gapSuffixes     []gapSuffix
 	// delivered and gaps are positions of epoch.
 	delivered, gaps chain.RangeSet
-	epoch           chain.EpochNumber
+	epoch           chain.EpochID
 
 	inversions                                                       []inversion
 	deliveryCount, duplicateCount, corruptCount, skipCount, gapCount int

@@ -94,7 +94,7 @@ func (peer *peer) recordFinalState(end time.Duration) {
 	}
 	progress, checker := peer.disk.log.StoredProgress(), peer.simulation.checker
 	peer.observeCheckpoints(progress.Head)
-	peer.recorder.RecordProgress(end, progress.Epoch.Number(), progress.Done, progress.Gaps)
+	peer.recorder.RecordProgress(end, progress.Epoch.ID(), progress.Done, progress.Gaps)
 	checker.RecordTableSize(peer.index, "early keys", len(progress.EarlyKeys), inbox.MaxEarlyKeyCount)
 	if peer.core == nil {
 		return

@@ -46,7 +46,7 @@ func deriveOperatorKey(plan *scenario.Plan) keys.OperatorPrivate {
 }
 
 // deriveDirectoryKey returns the key of a database that is created for the epoch with this number.
-func deriveDirectoryKey(plan *scenario.Plan, member roster.Index, number chain.EpochNumber) ed25519.PrivateKey {
+func deriveDirectoryKey(plan *scenario.Plan, member roster.Index, number chain.EpochID) ed25519.PrivateKey {
 	seed := deriveSeed(plan, "directory", member, int32(number))
 	return ed25519.NewKeyFromSeed(seed[:])
 }
@@ -62,7 +62,7 @@ func newOperator(simulation *simulation) (*operator, error) {
 	for _, member := range plan.Directories {
 		directories = append(directories, chain.Directory{Member: member, Key: getPublicKey(deriveDirectoryKey(plan, member, 1))})
 	}
-	first, err := chain.SignEpoch(deriveOperatorKey(plan), nil, chain.Header{}, chain.IndexInherited, directories)
+	first, err := chain.SignEpoch(deriveOperatorKey(plan), 0, nil, chain.Header{}, chain.IndexInherited, directories)
 	simulation.checker.RecordEpoch(-plan.WarmUp.Duration(), first)
 	planned := slices.DeleteFunc(slices.Clone(plan.Events), func(planned scenario.Event) bool { return planned.Kind != scenario.EventIssueEpoch })
 	return &operator{
@@ -132,7 +132,7 @@ func (operator *operator) listRelays() []roster.Index {
 
 func (operator *operator) publishEpoch(now time.Duration, relays []*peer) {
 	for _, relay := range relays {
-		if relay.getStatus().Chain.Epoch.Number() < operator.epoch.Number() {
+		if relay.getStatus().Chain.Epoch.ID() < operator.epoch.ID() {
 			relay.setTimer(now, event{kind: eventEpoch})
 		}
 	}
@@ -143,7 +143,7 @@ func (operator *operator) publishEpoch(now time.Duration, relays []*peer) {
 func (operator *operator) needsRepair(reachable []*peer) bool {
 	term, failedCount := operator.epoch.GetTerm(), 0
 	rolledBack := slices.DeleteFunc(slices.Clone(reachable), func(directory *peer) bool { return directory.rollbackEpoch != operator.epoch })
-	mayStall := len(rolledBack) > 1 || operator.epoch.Number() == 1 && operator.simulation.plan.Adversary.DirectoryBehavior != ""
+	mayStall := len(rolledBack) > 1 || operator.epoch.ID() == 1 && operator.simulation.plan.Adversary.DirectoryBehavior != ""
 	for _, directory := range reachable {
 		status := directory.getStatus()
 		if mayStall && status.Chain.OldestPooledAge > maxVerdictDelay {
@@ -164,7 +164,7 @@ func (operator *operator) canAppoint(now time.Duration, members []roster.Index) 
 }
 
 func (operator *operator) appoint(now time.Duration, members []roster.Index) error {
-	simulation, number := operator.simulation, operator.epoch.Number()+1
+	simulation, number := operator.simulation, operator.epoch.ID()+1
 	var directories []chain.Directory
 	for _, member := range members {
 		storage := simulation.peers[member].disk.directory
@@ -175,7 +175,7 @@ func (operator *operator) appoint(now time.Duration, members []roster.Index) err
 	}
 	relays := operator.listReachable(now, operator.listRelays())
 	base, source := operator.findBase(now, relays)
-	next, err := chain.SignEpoch(deriveOperatorKey(simulation.plan), operator.epoch, base, source, directories)
+	next, err := chain.SignEpoch(deriveOperatorKey(simulation.plan), 0, operator.epoch, base, source, directories)
 	if err != nil {
 		return fmt.Errorf("sign epoch %d: %w", number, err)
 	}
@@ -188,7 +188,7 @@ func (operator *operator) appoint(now time.Duration, members []roster.Index) err
 
 func (operator *operator) recordCheckpoint(checkpoint *chain.Checkpoint) {
 	switch known := operator.checkpoints[checkpoint.Height]; {
-	case checkpoint.Epoch != operator.epoch.Number():
+	case checkpoint.Epoch != operator.epoch.ID():
 	case known == nil:
 		operator.checkpoints[checkpoint.Height] = checkpoint
 	case known.Hash() != checkpoint.Hash():
@@ -230,7 +230,7 @@ func (operator *operator) findBase(now time.Duration, relays []*peer) (chain.Hea
 	base, statuses := operator.epoch.Base, make([]node.Status, len(relays))
 	height := base.Height
 	for index, relay := range relays {
-		if statuses[index] = relay.getStatus(); statuses[index].Chain.Head.Epoch == operator.epoch.Number() {
+		if statuses[index] = relay.getStatus(); statuses[index].Chain.Head.Epoch == operator.epoch.ID() {
 			height = max(height, statuses[index].Chain.Head.Height)
 		}
 	}

@@ -19,6 +19,8 @@ type Signer struct {
 	Listed      []*message.Message
 	// Next has the fields that the next checkpoint inherits.
 	Next chain.Header
+	// MinEpochID bounds the ID of the next epoch.
+	MinEpochID chain.EpochID
 
 	network   keys.NetworkID
 	operator  keys.OperatorPrivate
@@ -44,7 +46,7 @@ func (signer *Signer) StartEpoch(keptCount int) *chain.Epoch {
 	}
 	signer.Listed = slices.Clone(signer.Listed[:signer.Next.Listed.End])
 	directories := []chain.Directory{{Key: chain.DirectoryKey(signer.key[ed25519.SeedSize:])}}
-	epoch, err := chain.SignEpoch(signer.operator, signer.Epoch, signer.Next, chain.IndexInherited, directories)
+	epoch, err := chain.SignEpoch(signer.operator, signer.MinEpochID, signer.Epoch, signer.Next, chain.IndexInherited, directories)
 	if err != nil {
 		panic(err)
 	}
@@ -95,7 +97,7 @@ func (signer *Signer) sign(now clock.Network, listings []chain.Listing, rejectio
 	}
 	header := signer.Next
 	header.HistoryHash = header.ExtendHistoryHash()
-	header.Epoch, header.Height, header.Time, header.Listed.First = signer.Epoch.Number(), header.Height+1, now, header.Listed.End
+	header.Epoch, header.Height, header.Time, header.Listed.First = signer.Epoch.ID(), header.Height+1, now, header.Listed.End
 	unsigned := chain.NewCheckpoint(header, listings, rejections)
 	signed := unsigned.WithSignatures([]chain.Signature{unsigned.Sign(signer.network, 0, signer.key)})
 	signer.Checkpoints, signer.Next = append(signer.Checkpoints, signed), signed.Header

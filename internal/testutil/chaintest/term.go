@@ -26,7 +26,7 @@ func NewTerm(operator keys.OperatorPrivate, previous *chain.Epoch, members ...ro
 		term.keys, directories = append(term.keys, key), append(directories, chain.Directory{Member: member, Key: chain.DirectoryKey(key[ed25519.SeedSize:])})
 	}
 	var err error
-	if term.Epoch, err = chain.SignEpoch(operator, previous, chain.Header{}, chain.IndexInherited, directories); err != nil {
+	if term.Epoch, err = chain.SignEpoch(operator, 0, previous, chain.Header{}, chain.IndexInherited, directories); err != nil {
 		panic(err)
 	}
 	return term
@@ -34,7 +34,7 @@ func NewTerm(operator keys.OperatorPrivate, previous *chain.Epoch, members ...ro
 
 // ElectMonitor returns a checkpoint that names monitor.
 func (term Term) ElectMonitor(height chain.Height, monitor roster.Index) *chain.Checkpoint {
-	unsigned := chain.NewCheckpoint(chain.Header{Epoch: term.Epoch.Number(), Height: height, Monitor: monitor}, nil, nil)
+	unsigned := chain.NewCheckpoint(chain.Header{Epoch: term.Epoch.ID(), Height: height, Monitor: monitor}, nil, nil)
 	var signatures []chain.Signature
 	for signer, key := range term.keys[:term.Epoch.GetTerm().GetQuorum()] {
 		signatures = append(signatures, unsigned.Sign(term.network, signer, key))
