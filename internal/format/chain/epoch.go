@@ -101,6 +101,9 @@ func SignEpoch(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, ba
 	if base.Floor < previous.Base.Floor {
 		return nil, fmt.Errorf("the base has floor %d, but epoch %d has retired the keys of the positions before %d", base.Floor, previous.Number(), previous.Base.Floor)
 	}
+	if base.Epoch < previous.ID() { // Only a checkpoint of previous has the hash of a rebuilt index.
+		source = max(source, previous.IndexSource)
+	}
 	gap := previous.Gap
 	if base.FloorTime > max(base.Time, gap.Until) {
 		if gap.Until == 0 || base.ReplicatedTime < gap.From {

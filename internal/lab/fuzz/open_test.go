@@ -11,10 +11,9 @@ import (
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
-		"no-checkpoints-after-two-replacements.toml": "unexplained-schedules",
-		"late-acceptance-in-a-minority.toml":         "late-acceptance-in-a-minority",
-		"late-tip-after-fork.toml":                   "late-tip-after-fork",
-		"split-bitmaps-fail-queued-tips.toml":        "split-bitmaps-fail-queued-tips",
+		"late-acceptance-in-a-minority.toml":  "late-acceptance-in-a-minority",
+		"late-tip-after-fork.toml":            "late-tip-after-fork",
+		"split-bitmaps-fail-queued-tips.toml": "split-bitmaps-fail-queued-tips",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
