@@ -11,6 +11,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [What the checkpoints cost](cost-of-checkpoints.md)
 - [Delivery by position](delivery-by-position.md)
 - [Directories on raft](directories-on-raft.md)
+- [One set of rules for forks and epochs](forks-and-epochs.md)
 - [New tips during a long catch-up](history-and-live-traffic.md)
 - [A silent loss behind the live stream](history-behind-the-live-stream.md)
 - [Inbox storage](inbox-storage.md)

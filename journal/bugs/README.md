@@ -105,6 +105,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
 - [An epoch below the nodes' floor reordered a channel and left tips pending](epoch-below-the-floor.md)
+- [`appoint` right after `recover` stopped the service](epoch-undoes-recovery.md)
 - [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
 - [Relays that lost `data_dir` returned to their first roster and formed a second network](erased-relays-fork-network.md)
 - [Wrong exclusions stopped a network of six relays](exclusions-stop-small-network.md)
@@ -399,6 +400,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Scenarios allowed stuck tips and needless gaps](scenarios-allow-stuck-tips.md)
 - [Search missed words in another letter case or normal form](search-misses-letter-case.md)
 - [Search refused the tag that `tail` prints](search-refuses-printed-tag.md)
+- [An epoch inherited an index that had no hash](second-epoch-inherits-no-index.md)
 - [A second `recover` undid the operator's own roster](second-recover-undoes-own-roster.md)
 - [One `send` broadcast twice after an outage of its connection](send-duplicates-after-outage.md)
 - [One `send` broadcast twice if the data directory was restored meanwhile](send-duplicates-after-restore.md)
@@ -496,7 +498,6 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
 - [The steps after a break-in revived replaced keys](undo-revives-replaced-key.md)
-- [A random schedule breaks a promise](unexplained-schedules.md)
 - [A key file that was lost as a whole blocked or repeated tips](unopenable-key-file-prevents-start.md)
 - [A watermark that one start could not open hid the loss of the log](unopenable-watermark-hides-erasure.md)
 - [After an import that printed nothing, the repeat marked every desk `new=no`](unprinted-import-marks-desks-old.md)

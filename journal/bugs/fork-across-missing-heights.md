@@ -17,7 +17,8 @@ Meanwhile it neither accepts nor confirms those positions, and delivers a succes
 The check ends at the floor. A node that lacks those checkpoints has a gap there. That gap began at the end of the node's own branch, so it could be empty while the node lacked 326 tips.
 It now has no start if the node has abandoned positions, or if its branch outlasted the floor's time.
 
-**Open.** If the floor has passed the whole branch, nothing shows the fork, and the gap starts too late (`TestGapAfterAnAbandonedBranchCoversTheFork`). A head that is higher than the node's but has fewer positions is still a conflict, which stops that node's acceptance until the next epoch.
+**Second fix.** If the floor had passed the whole branch, nothing showed the fork, and the gap started too late. A higher head with fewer positions was still a conflict, which stopped that node until the next epoch.
+[The rules for branches](../forks-and-epochs.md) close both (`TestGapAfterAnAbandonedBranchCoversTheFork`, `TestPeerOnAnotherBranchJoinsTheMajority`).
 
 Tests: `TestPositionsOfAnAbandonedBranchAreUndone`, `TestSuccessorAwaitsAPredecessorWhosePositionAnotherBranchHasTaken` and `TestListingOfAnAbandonedBranchIsNotAccepted`.
 

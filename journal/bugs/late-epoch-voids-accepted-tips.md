@@ -13,7 +13,7 @@ whose predecessors were gone, and nothing told the minority.
 **Fix.** A node then [reports a loss](../../docs/protocol.md#new-epochs). Every node stores the latest report and sends it once on each link, so one that was away gets the gap too.
 The gap can be needless, because one node's pool does not show that no other has the message.
 
-**Open.** The report needs the keys of its term. The epoch lacks them if two epochs shared that number, so `TestLossUnderASharedEpochNumberCausesAGap` is expected to fail.
-A later epoch also retires them once its floor has passed the fork. A node that was away until then has only the gap of that floor, which can start later.
+**Second fix.** The report needed the keys of its term, which an epoch of another lineage lacks. It now carries its own epoch (`TestLossUnderASharedEpochNumberCausesAGap`).
+Nodes also [offer the tips below the floor again](../forks-and-epochs.md), so the gap usually comes with all of its tips (`TestLateEpochListsALongChannelAgain`).
 
 Tests: `TestAbsentPeerGetsAVoidMessageOrAGap` and `TestOnlyASignedHeaderWithVoidReplicatedPositionsCausesAGap`.

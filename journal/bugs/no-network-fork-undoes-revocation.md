@@ -22,5 +22,6 @@ rosters with the same signatures, and `rotate-signing-key` promises that the new
 |---|---|
 | Every new key names the unknown serials | A thief who races the roster's spread would keep the network |
 | A standby revokes only after the offline key has given it a later signing key | It tells the two apart, but a network that has lost that key could never revoke again. Four directories close the case without that cost |
+| An epoch names the signing key, and members refuse a key that was delegated before their epoch | A thief cannot sign the standby's epoch. But it protects nothing before the standby's `appoint`, and a roster's validity would depend on which epoch a member has yet |
 
 **Tests.** `TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation` and `TestChainOrdersTheOperator/PartitionedSingleDirectoryUndoesNoRevocation`.

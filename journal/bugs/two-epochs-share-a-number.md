@@ -6,8 +6,8 @@ It missed the tips that the chain has there, without a gap, and could accept its
 The first fix marked such a term as skipped. But the command knows the epoch only from `signed-epoch.bin`, and on a host without the latest one it signs the same number again.
 
 **Fix.** A node [verifies by hash](fork-across-missing-heights.md) that its positions precede an epoch's base, whatever the numbers say. That replaced the skipped terms.
-A node does not take a second epoch of its own number, so until the next one the minority accepts nothing, and the side with the lower height answers busy. `operator directories` therefore warns `checkpoint_conflict` when it meets both, and `appoint` continues the one that more relays have.
+A node did not take a second epoch of its own number, so the minority accepted nothing, and the side with the lower height answered busy. Epochs now have [unique IDs](../forks-and-epochs.md), and every node takes the highest.
 
-Tests: `TestPositionsOfAnAbandonedBranchAreUndone` and `TestTwoEpochsWithOneNumberAreAConflictThatTheMajorityWins`.
+Tests: `TestPositionsOfAnAbandonedBranchAreUndone` and `TestLaterOfTwoEpochsWithOneNumberIsContinued`.
 
 On real nodes, an independent tester then got 55 false acceptances from 2 of 10 relays: their directories counted the majority's synced heights, because a probe reply named only the epoch's number. It now has a digest of the epoch.

@@ -27,7 +27,7 @@ type chainCursor struct {
 // gossipLag is how long the neighbors' offers wait. It counts only as far as the replicated height lags too.
 func (meter *Meter) FollowChain(now clock.Instant, received *inbox.Inbox, gossipLag time.Duration, isReady bool) {
 	cursor, head := &meter.cursor, received.Chain.Head()
-	if epoch := received.Chain.Epoch().ID(); epoch != cursor.epoch {
+	if epoch := received.Chain.Epoch().ID(); epoch != cursor.epoch || head.Height < cursor.height {
 		cursor.epoch, cursor.height = epoch, 0
 	}
 	count := received.CountPooled() - cursor.pooledCount

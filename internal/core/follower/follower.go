@@ -70,31 +70,30 @@ func (follower *Follower) GetHeadCheckpoint() *chain.Checkpoint {
 	return follower.recent[len(follower.recent)-1].Checkpoint
 }
 
-// HasConflict reports whether this epoch's directories have signed two different chains.
+// HasConflict reports whether this epoch's directories have signed two branches, and most relays have confirmed neither since.
 func (follower *Follower) HasConflict() bool { return follower.hasConflict }
 
-// FindValidEnd returns the position from which next voids this node's listings. A checkpoint across the epoch's valid end
-// is of another branch, and void as a whole, because a new head would replace it before VerifyAncestors could read it.
-func (follower *Follower) FindValidEnd(next *chain.Epoch) (chain.Position, error) {
-	validEnd := next.GetValidEnd(follower.epoch.ID())
-	checkpoint, err := follower.ReadApplied(validEnd)
-	if checkpoint != nil && validEnd < follower.head.Listed.End {
-		validEnd = checkpoint.Listed.First
+// AlignFork moves fork to the start of this node's checkpoint across it. That one is of another branch, and void
+// as a whole, because a new head would replace it before VerifyAncestors could read it.
+func (follower *Follower) AlignFork(fork chain.Fork) (chain.Fork, error) {
+	checkpoint, err := follower.ReadApplied(fork.End)
+	if checkpoint != nil && fork.End < follower.head.Listed.End && checkpoint.Listed.First < fork.End {
+		fork = chain.Fork{End: checkpoint.Listed.First}
 	}
-	return validEnd, err
+	return fork, err
 }
 
-// SetEpoch moves to a verified epoch with a higher number, and forgets the checkpoints from validEnd on, which is the result of FindValidEnd.
-func (follower *Follower) SetEpoch(next *chain.Epoch, validEnd chain.Position) {
-	follower.expectHistory(next.Base.Listed.End, next.Base.ExtendHistoryHash())
+// SwitchBranch continues from base, under the present epoch or a higher one. It forgets the checkpoints from validEnd on, which is aligned.
+func (follower *Follower) SwitchBranch(epoch *chain.Epoch, base *chain.Header, validEnd chain.Position) {
+	follower.expectHistory(base.Listed.End, base.ExtendHistoryHash())
 	if follower.epoch != nil {
-		if validEnd < next.GetValidEnd(follower.epoch.ID()) {
+		if validEnd < epoch.GetValidEnd(follower.epoch.ID()) {
 			follower.firstAbandoned = min(follower.firstAbandoned, validEnd)
 		}
 		follower.stored.Remove(chain.Range{First: validEnd, End: chain.MaxPosition})
 		follower.unverified.First = min(follower.unverified.First, validEnd)
 	}
-	follower.epoch, follower.head, follower.recent, follower.hasConflict = next, &next.Base, nil, false
+	follower.epoch, follower.head, follower.recent, follower.hasConflict = epoch, base, nil, false
 }
 
 // Result is what became of a checkpoint that was added.
@@ -108,6 +107,8 @@ const (
 	ResultStored
 	// ResultHead: it is the new head.
 	ResultHead
+	// ResultOtherBranch: most relays are on its branch. It can be added after SwitchBranch.
+	ResultOtherBranch
 )
 
 // AddCheckpoint verifies and keeps a checkpoint of any height.
@@ -115,9 +116,16 @@ func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoi
 	if err := follower.epoch.VerifyCheckpoint(follower.network, added); err != nil {
 		return ResultIgnored, err
 	}
-	switch follower.hasConflict = follower.hasConflict || follower.isConflicting(added); {
-	case follower.hasConflict: // Positions are ambiguous until the next epoch.
+	// Of two branches, the one counts that most relays have confirmed after the other was signed.
+	isConfirmedLater := added.Epoch == follower.epoch.ID() && added.ReplicatedTime > follower.head.Time
+	switch isConflicting := follower.isConflicting(added); {
+	case isConflicting && isConfirmedLater:
+		return ResultOtherBranch, nil
+	case isConflicting && follower.head.ReplicatedTime > added.Time:
+	case isConflicting || follower.hasConflict && !isConfirmedLater:
+		follower.hasConflict = true
 	case added.Epoch == follower.epoch.ID() && added.Height > follower.head.Height:
+		follower.hasConflict = false
 		if len(follower.recent) == recentCapacity {
 			follower.recent = slices.Delete(follower.recent, 0, 1)
 		}
@@ -132,7 +140,7 @@ func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoi
 	return ResultIgnored, nil
 }
 
-// isConflicting leaves the heads from before a skip to VerifyAncestors, because the operator does not see one node's conflict.
+// isConflicting leaves the heads from before a skip to VerifyAncestors.
 func (follower *Follower) isConflicting(added *chain.Checkpoint) bool {
 	return slices.ContainsFunc(follower.recent, func(known arrival) bool {
 		isOnBranch := known.Listed.First >= follower.unverified.End || &known.Header == follower.head

@@ -34,9 +34,9 @@ type headState struct {
 type headLink struct {
 	// requestedAt is 0 unless a request is unanswered.
 	requestedAt, distrustedUntil clock.Local
-	// firstHeight is that of the neighbor's first Status of its epoch.
-	firstHeight chain.Height
-	sentEpoch   chain.EpochID
+	// firstHeight is that of the neighbor's first Status of its epoch, and comparedHeight its height at the latest request.
+	firstHeight, comparedHeight chain.Height
+	sentEpoch                   chain.EpochID
 	// sentLossTime is the ReplicatedTime of the latest wire.Frame.Loss for the neighbor.
 	sentLossTime clock.Network
 	// The neighbor gets each height of servedEpoch once.
@@ -90,8 +90,9 @@ func (gossip *Gossip) isHeadCommon(now clock.Local) bool {
 
 // sendEpoch gives a neighbor the epoch if it lacks that, and then the loss, which needs the epoch to be verified.
 func (gossip *Gossip) sendEpoch(neighbor *link) {
-	if loss := gossip.Inbox.GetLoss(); loss.ReplicatedTime > neighbor.heads.sentLossTime && gossip.isOnSameEpoch(neighbor) {
-		neighbor.heads.sentLossTime, gossip.getFrame(neighbor).Loss = loss.ReplicatedTime, new(*loss)
+	if loss := gossip.Inbox.GetLoss(); loss.Head.ReplicatedTime > neighbor.heads.sentLossTime && gossip.isOnSameEpoch(neighbor) {
+		neighbor.heads.sentLossTime = loss.Head.ReplicatedTime
+		gossip.sendAlone(neighbor, &wire.Frame{Epoch: loss.Epoch.Bytes(), Loss: new(loss.Head)})
 	}
 	if epoch := gossip.Inbox.Chain.Epoch(); neighbor.hasStatus && epoch.ID() > max(neighbor.status.Epoch, neighbor.heads.sentEpoch) {
 		neighbor.heads.sentEpoch, gossip.getFrame(neighbor).Epoch = epoch.ID(), epoch.Bytes()
@@ -106,10 +107,9 @@ func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wi
 		if err != nil {
 			return err
 		}
-		gossip.Inbox.HandleEpoch(now, epoch)
-	}
-	if frame.Loss != nil {
-		gossip.Inbox.HandleLoss(frame.Loss)
+		if gossip.Inbox.HandleEpoch(now, epoch); frame.Loss != nil {
+			gossip.Inbox.HandleLoss(&chain.Branch{Epoch: epoch, Head: *frame.Loss})
+		}
 	}
 	if frame.HeadRequest != nil {
 		gossip.serveHeads(now.Local, neighbor, *frame.HeadRequest)
@@ -174,7 +174,7 @@ func (reply *checkpointReply) addCheckpoint(added *chain.Checkpoint) {
 
 func (gossip *Gossip) serveHeads(now clock.Local, neighbor *link, after chain.Height) {
 	state, reply := &neighbor.heads, checkpointReply{}
-	if epoch := gossip.Inbox.Chain.Epoch().ID(); epoch != state.servedEpoch {
+	if epoch := gossip.Inbox.Chain.Epoch().ID(); epoch != state.servedEpoch || gossip.Inbox.Chain.Head().Height < state.servedHeight {
 		state.servedEpoch, state.servedHeight = epoch, 0
 	}
 	for _, checkpoint := range gossip.selectHeads(max(after, state.servedHeight)) {
@@ -200,11 +200,11 @@ func (gossip *Gossip) pullHead(now clock.Local) {
 			trustedAt = max(trustedAt, state.requestedAt.Add(timeout/headTimeoutDivisor))
 		case state.requestedAt != 0:
 			distrustedAt = max(distrustedAt, state.requestedAt.Add(timeout))
-		case neighbor.status.Height > height && gossip.isOnSameEpoch(neighbor) && (source == nil || state.distrustedUntil < source.heads.distrustedUntil):
+		case gossip.mayHaveNewHead(now, neighbor) && (source == nil || state.distrustedUntil < source.heads.distrustedUntil):
 			source = neighbor
 		}
 	}
-	if source == nil || gossip.Inbox.Chain.HasConflict() {
+	if source == nil {
 		return
 	}
 	dueAt := trustedAt
@@ -215,5 +215,12 @@ func (gossip *Gossip) pullHead(now clock.Local) {
 		gossip.heads.retryAt = dueAt
 		return
 	}
-	source.heads.requestedAt, gossip.getFrame(source).HeadRequest = now, &height
+	source.heads.requestedAt, source.heads.comparedHeight = now, source.status.Height
+	gossip.getFrame(source).HeadRequest = new(min(height, source.status.Height-1))
+}
+
+// mayHaveNewHead also holds for a lower height that rises while the node's own stands still, because a shorter branch can prevail.
+func (gossip *Gossip) mayHaveNewHead(now clock.Local, neighbor *link) bool {
+	own, announced := gossip.Inbox.Chain.Head().Height, neighbor.status.Height
+	return (announced > own || announced < own && announced > neighbor.heads.comparedHeight && !gossip.Inbox.Chain.IsFresh(now)) && gossip.isOnSameEpoch(neighbor)
 }

@@ -91,7 +91,7 @@ func (inbox *Inbox) ReadEntry(entry *Entry) (*message.Message, error) {
 		return entry.body, nil
 	}
 	body, err := inbox.Log.ReadMessage(entry.position)
-	if body == nil && err == nil && entry.IsPooled() && !inbox.mayBeVoid(entry) {
+	if body == nil && err == nil && entry.IsPooled() && !inbox.isUnlisted(entry) {
 		inbox.dropForRepeat(entry)
 	}
 	return body, err

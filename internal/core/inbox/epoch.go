@@ -8,68 +8,88 @@ import (
 	"treecast/internal/format/message"
 )
 
-// epochChange is a new epoch whose void positions the inbox is still undoing.
-type epochChange struct {
-	next *chain.Epoch
-	// validEnd is the result of Follower.FindValidEnd, once hasValidEnd.
-	validEnd    chain.Position
-	hasValidEnd bool
-	// The void positions before undoneEnd are early keys again.
+// branchChange is the move to a new epoch, or to another branch of the present one, while the inbox undoes the void positions.
+type branchChange struct {
+	epoch *chain.Epoch
+	// base precedes head, which is nil for a new epoch.
+	base      *chain.Header
+	head      *chain.Checkpoint
+	fork      chain.Fork
+	isAligned bool
+	// The void positions before undoneEnd are undone.
 	undoneEnd chain.Position
 }
 
 // HandleEpoch moves to a verified epoch of this network, unless the node has that one or a higher one.
-// The messages whose listings it voids return to the pool, so that the new directories list them again.
 func (inbox *Inbox) HandleEpoch(now clock.Instant, next *chain.Epoch) {
-	if next.ID() <= max(inbox.Chain.Epoch().ID(), inbox.epochChange.next.ID()) {
-		return
-	}
-	inbox.now = inbox.selectTime(now)
-	inbox.epochChange = epochChange{next: next}
-	if inbox.restoreTail() {
-		inbox.finishEpochChange()
+	if current := inbox.Chain.Epoch(); next.ID() > max(current.ID(), inbox.change.epoch.ID()) {
+		inbox.now, inbox.change = inbox.selectTime(now), branchChange{epoch: next, base: &next.Base, fork: next.FindFork(current)}
+		if inbox.restoreTail() {
+			inbox.finishBranchChange()
+		}
 	}
 }
 
-// finishEpochChange reports whether no change is left in progress.
-func (inbox *Inbox) finishEpochChange() bool {
-	change := &inbox.epochChange
-	if change.next == nil {
+// followBranch moves to the branch of head. Follower.VerifyAncestors then finds the earlier positions that differ.
+func (inbox *Inbox) followBranch(head *chain.Checkpoint) {
+	base := head.Header
+	base.Height, base.Listed.End = head.Height-1, head.Listed.First
+	inbox.change = branchChange{epoch: inbox.Chain.Epoch(), base: &base, head: head, fork: chain.Fork{End: head.Listed.First}}
+	inbox.finishBranchChange()
+}
+
+// finishBranchChange reports whether no change is left in progress.
+func (inbox *Inbox) finishBranchChange() bool {
+	if inbox.change.epoch == nil {
 		return true
 	}
 	if inbox.undoVoidPositions() != nil {
 		return false
 	}
-	void := chain.Range{First: change.validEnd, End: chain.MaxPosition}
-	if index := slices.IndexFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End >= void.First }); index >= 0 {
-		inbox.retention[index].End, inbox.retention = void.First, inbox.retention[:index+1]
+	change := inbox.change
+	if index := slices.IndexFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End >= change.fork.End }); index >= 0 {
+		inbox.retention[index].End, inbox.retention = change.fork.End, inbox.retention[:index+1]
 	}
-	if gap, current := change.next.Gap, inbox.Chain.Epoch(); gap.Until != 0 && (current == nil || gap != current.Gap) {
+	voidEpoch, voidHead := inbox.Chain.Epoch(), inbox.Chain.GetHeadCheckpoint()
+	if gap := change.epoch.Gap; gap.Until != 0 && (voidEpoch == nil || gap != voidEpoch.Gap) {
 		inbox.appendGap(Gap{From: gap.From, Until: gap.Until})
 	}
-	if void.First < change.next.GetValidEnd(inbox.Chain.Epoch().ID()) {
-		inbox.completeUntil = 0 // It is that of another branch.
+	inbox.Chain.SwitchBranch(change.epoch, change.base, change.fork.End)
+	if voidEpoch != change.epoch && voidHead != nil && voidHead.Listed.End > change.fork.End {
+		inbox.rememberVoidBranch(chain.Branch{Epoch: voidEpoch, Head: voidHead.GetSignedHeader()}, change.fork.End)
 	}
-	voidHead := inbox.Chain.GetHeadCheckpoint()
-	inbox.Chain.SetEpoch(change.next, void.First)
-	inbox.rememberVoidHead(voidHead, void.First)
-	inbox.completeUntil, inbox.history.end = min(inbox.completeUntil, change.next.Base.Time), change.next.Base.Listed.End
-	inbox.replication, *change = replication{logEnd: inbox.Log.End()}, epochChange{}
-	inbox.reopenPositions(void)
+	inbox.withdrawCompleteness(change.fork.Time)
+	inbox.change, inbox.relisted = branchChange{}, nil
+	inbox.replication, inbox.history.end = replication{logEnd: inbox.Log.End()}, change.base.Listed.End
+	if inbox.reopenPositions(chain.Range{First: change.fork.End, End: chain.MaxPosition}); change.head != nil {
+		_ = inbox.HandleCheckpoint(inbox.now, change.head) // It has been verified.
+	}
+	inbox.saveProgress(true)
 	return true
+}
+
+// withdrawCompleteness drops a claim that reaches beyond commonTime, because it is that of another branch, which may have
+// parted at any earlier time. updateCompleteHeight renews it once the node's positions are verified.
+func (inbox *Inbox) withdrawCompleteness(commonTime clock.Network) {
+	if inbox.completeUntil > commonTime {
+		inbox.completeUntil = 0
+	}
 }
 
 // undoVoidPositions resumes after an error, which means that a read is in progress.
 func (inbox *Inbox) undoVoidPositions() (err error) {
-	change, head := &inbox.epochChange, inbox.Chain.Head()
-	if !change.hasValidEnd {
-		if change.validEnd, err = inbox.Chain.FindValidEnd(change.next); err != nil {
+	change, head := &inbox.change, inbox.Chain.Head()
+	if !change.isAligned {
+		if change.fork, err = inbox.Chain.AlignFork(change.fork); err != nil {
 			return err
 		}
-		change.hasValidEnd, change.undoneEnd = true, max(change.validEnd, head.Floor)
+		change.isAligned, change.undoneEnd = true, change.fork.End
+	}
+	if head.Floor > change.fork.End { // The node has dropped the checkpoints that name those messages.
+		return inbox.undoDeliveriesSince(change.fork.Time.Add(-verdictTimeout))
 	}
 	for ; change.undoneEnd < head.Listed.End; change.undoneEnd++ {
-		if err := inbox.undoDelivery(change.undoneEnd); err != nil {
+		if err := inbox.undoDelivery(change.undoneEnd, change.head == nil); err != nil {
 			return err
 		}
 	}
@@ -78,14 +98,15 @@ func (inbox *Inbox) undoVoidPositions() (err error) {
 
 // undoAbandoned treats the positions of a branch that the head is not on like those that an epoch voids.
 func (inbox *Inbox) undoAbandoned(abandoned chain.Range) bool {
+	inbox.withdrawCompleteness(0)
 	for position := abandoned.First; position < abandoned.End; position++ {
-		if inbox.undoDelivery(position) != nil {
+		if inbox.undoDelivery(position, false) != nil {
 			return false
 		}
 		inbox.done.Remove(chain.Range{First: position, End: position + 1})
 	}
-	inbox.completeUntil = 0 // The fork may lie below the floor, where its time is unknown.
 	inbox.reopenPositions(abandoned)
+	inbox.saveProgress(true)
 	return true
 }
 
@@ -98,24 +119,6 @@ func (inbox *Inbox) reopenPositions(void chain.Range) {
 	for _, body := range bodies {
 		inbox.addToPool(inbox.GetKey(body.Fingerprint()), body)
 	}
-	inbox.saveProgress(true)
-}
-
-// undoDelivery makes the message at a void position an early delivery, if the log has it.
-func (inbox *Inbox) undoDelivery(position chain.Position) error {
-	if !inbox.done.Contains(position) {
-		return nil
-	}
-	checkpoint, err := inbox.Chain.ReadApplied(position)
-	if checkpoint == nil {
-		return err
-	}
-	listing := checkpoint.GetListing(position)
-	found, err := inbox.FindLogged(listing.Fingerprint(), message.FormRenewed)
-	if found.IsLogged && !found.IsSkipped {
-		inbox.restoreEarlyKey(EarlyKey{message.NewFingerprint(found.Hour, listing.ID), found.Position, true})
-	}
-	return err
 }
 
 // closeVoidSlots returns the bodies that those slots held.

@@ -9,7 +9,6 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/testutil/chaintest"
-	"treecast/internal/testutil/knownbug"
 )
 
 func TestVoidGapDoesNotCoverTheMessageThatTakesItsPosition(t *testing.T) {
@@ -160,10 +159,11 @@ func checkGapAfterBranch(t *testing.T, floorCount int) error {
 }
 
 func TestGapAfterAnAbandonedBranchCoversTheFork(t *testing.T) {
-	if err := checkGapAfterBranch(t, 1); err != nil {
-		t.Error(err)
+	for floorCount := 1; floorCount <= 2; floorCount++ {
+		if err := checkGapAfterBranch(t, floorCount); err != nil {
+			t.Errorf("%d checkpoints below the floor: %v", floorCount, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "fork-across-missing-heights", checkGapAfterBranch(t, 2))
 }
 
 // listBranch signs one checkpoint for each element of counts, with that many messages of one channel.
@@ -280,14 +280,15 @@ func TestOnlyASignedHeaderWithVoidReplicatedPositionsCausesAGap(t *testing.T) {
 	forged, oversized := valid, valid
 	forged.ReplicatedTime++
 	oversized.SignatureCount = 255
-	d.HandleLoss(&valid) // It is not void yet.
+	first := d.signer.Epoch
+	d.HandleLoss(&chain.Branch{Epoch: first, Head: valid}) // It is not void yet.
 	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
 	for _, invalid := range []chain.SignedHeader{{}, unreplicated, forged, oversized} {
-		d.HandleLoss(&invalid)
+		d.HandleLoss(&chain.Branch{Epoch: first, Head: invalid})
 	}
 	d.run(time.Second)
 	d.assertLog()
-	d.HandleLoss(&valid)
+	d.HandleLoss(&chain.Branch{Epoch: first, Head: valid})
 	d.run(time.Second)
 	d.assertLog(nil)
 }
@@ -300,10 +301,7 @@ func TestLossUnderASharedEpochNumberCausesAGap(t *testing.T) {
 	d.signer.StartEpoch(0)
 	d.listBranch(d.signer, []int{1})
 	d.signer.RaiseFloor(1)
-	d.HandleLoss(new(d.signer.List(d.now.Network).GetSignedHeader()))
-	var violation error
-	if d.run(time.Second); d.log.End() == 0 {
-		violation = errors.New("the log has no gap")
-	}
-	knownbug.ExpectFailure(t, "late-epoch-voids-accepted-tips", violation)
+	d.HandleLoss(&chain.Branch{Epoch: d.signer.Epoch, Head: d.signer.List(d.now.Network).GetSignedHeader()})
+	d.run(time.Second)
+	d.assertLog(nil)
 }

@@ -38,9 +38,7 @@ func (inbox *Inbox) recordGap() {
 		inbox.gaps.Add(chain.Range{First: inbox.gaps[0].First, End: inbox.gaps[excessCount].End})
 	}
 	inbox.barHour, inbox.nextGapAt = max(inbox.barHour, head.BarHour), inbox.now.Local.Add(gapInterval)
-	if inbox.completeUntil > head.FloorTime {
-		inbox.completeUntil = 0 // It is that of an abandoned branch.
-	}
+	inbox.withdrawCompleteness(head.FloorTime)
 	if !inbox.wasCompleteAt(head.FloorTime) {
 		inbox.appendGap(Gap{From: min(max(inbox.completeUntil, inbox.migrated.CompleteUntil), head.FloorTime), Until: head.FloorTime})
 	}
@@ -103,11 +101,8 @@ func (inbox *Inbox) skipPredecessor(position chain.Position, successor *message.
 	return true
 }
 
-// hasOpenGapHours reports whether a rebuilt index can let the chain list a message in a gap again. A later rebuild closes the hours that have passed.
-func (inbox *Inbox) hasOpenGapHours() bool {
-	head := inbox.Chain.Head()
-	return inbox.barHour > head.FirstOpenHour && (head.IndexStart > 0 || inbox.barHour > message.GetHour(head.ReplicatedTime))
-}
+// hasOpenGapHours reports whether a later epoch can list a message in a gap again.
+func (inbox *Inbox) hasOpenGapHours() bool { return inbox.barHour > inbox.Chain.Head().FirstOpenHour }
 
 // isBehindOpenGap recognizes a skipped message that has a second position, because its first is void or missing from the directories' index.
 func (inbox *Inbox) isBehindOpenGap(candidate *message.Message) bool {

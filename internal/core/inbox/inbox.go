@@ -84,10 +84,14 @@ type Inbox struct {
 	retention   retentionMarks
 	replication replication
 	persistence persistence
-	epochChange epochChange
+	change      branchChange
 	void        Void
-	skips       skipState
-	declined    declinedOffers
+	// This process has pooled Void.Unlisted up to unlistedCursor.
+	unlistedCursor Position
+	// relisted has the log positions that were matched during the present verification. Their earlier position may turn out to be void.
+	relisted chain.RangeSet
+	skips    skipState
+	declined declinedOffers
 }
 
 // New returns an Inbox that resumes from the log's stored Progress.
@@ -121,7 +125,7 @@ func (inbox *Inbox) GetRenewalSpan() message.Hour {
 // Tick repeats the work that awaited the log, and applies the passing of time. Call it several times a second.
 func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 	inbox.now, inbox.isTimeProven = inbox.selectTime(now), isTimeProven
-	if !inbox.restoreTail() || !inbox.finishEpochChange() {
+	if !inbox.restoreTail() || !inbox.finishBranchChange() {
 		return
 	}
 	inbox.applyTokenMode()
@@ -136,6 +140,7 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 		inbox.nextSweepAt = now.Local.Add(sweepInterval)
 		inbox.deliverOverdue()
 		inbox.offerUnimported()
+		inbox.offerUnlisted()
 		inbox.applyRetention(inbox.sweepPool())
 	}
 	inbox.saveProgressIfDue()
@@ -163,7 +168,7 @@ func (inbox *Inbox) AddListed(now clock.Instant, added *message.Message) Result 
 
 // HandleCheckpoint verifies a checkpoint of any height, and applies its verdicts.
 func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkpoint) error {
-	if inbox.now = inbox.selectTime(now); inbox.IsRestoring() || inbox.epochChange.next != nil {
+	if inbox.now = inbox.selectTime(now); inbox.IsRestoring() || inbox.change.epoch != nil {
 		return nil
 	}
 	previousEnd := inbox.Chain.Head().Listed.End
@@ -179,6 +184,8 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 		inbox.applyVerdictsToPool(checkpoint)
 		inbox.findPredecessors()
 		inbox.updateCompleteHeight()
+	case result == follower.ResultOtherBranch:
+		inbox.followBranch(checkpoint)
 	case result == follower.ResultStored:
 		inbox.openPositions(checkpoint, checkpoint.Listed, PriorityHistory, 0)
 		inbox.advanceSlots()

@@ -299,18 +299,23 @@ func TestGapKeepsTheMessagesThatAwaitTheirPredecessor(t *testing.T) {
 	d.assertLog(nil, nil, messages[1], messages[2], nil, messages[4])
 }
 
-func TestGapAfterACrashStartsAfterTheDeliveredMessages(t *testing.T) {
+func TestGapAfterACrashStartsAfterTheReplicatedDeliveries(t *testing.T) {
 	d := newDesk(t)
 	d.run(time.Second)
 	delivered, listedAt := d.newChannel().Sign(hour, "delivered"), d.now.Network
 	d.add(delivered)
 	d.list(delivered)
+	d.signer.Replicate()
+	unreplicated := d.newChannel().Sign(hour, "unreplicated")
+	d.tick()
+	d.add(unreplicated)
+	d.list(unreplicated)
 	d.log.Sync()
 	d.crash()
 	d.tick()
 	d.listBelowFloor(d.newChannel().Sign(hour, "missed"))
 	d.run(time.Second)
-	if gap, _ := d.log.ReadGap(1); gap.From != listedAt {
+	if gap, _ := d.log.ReadGap(2); gap.From != listedAt {
 		t.Errorf("the gap is %+v; expected From %d", gap, listedAt)
 	}
 }

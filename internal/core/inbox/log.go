@@ -55,7 +55,7 @@ type Progress struct {
 	Unverified chain.Range
 	// Done has the positions that are delivered or in a gap, and Gaps the latter.
 	Done, Gaps chain.RangeSet
-	// CompleteUntil is the time of a checkpoint up to which all positions are done.
+	// CompleteUntil is the time of a replicated checkpoint up to which all positions are done. No branch that prevails has listed others before it.
 	CompleteUntil clock.Network
 	// BarHour: a message of an earlier hour may lie in a gap.
 	BarHour message.Hour

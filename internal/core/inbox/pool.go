@@ -161,7 +161,7 @@ func (inbox *Inbox) applyTokenMode() {
 	}
 	if p.areTokensEnforced = inbox.GetTokenMode(inbox.now) == chain.TokensEnforced; p.areTokensEnforced && !wereEnforced {
 		for _, entry := range p.queue {
-			if entry.IsPooled() && entry.Token == 0 {
+			if entry.IsPooled() && entry.Token == 0 && !inbox.isUnlisted(entry) {
 				inbox.dropForRepeat(entry)
 			}
 		}
@@ -238,8 +238,8 @@ func (inbox *Inbox) removePooled(entry *Entry, next entryState) {
 
 // dropPooled removes an entry without a listing. If it was delivered, its early key stays.
 func (inbox *Inbox) dropPooled(entry *Entry) {
-	if inbox.mayBeVoid(entry) {
-		inbox.HandleLoss(&inbox.void.Head)
+	if inbox.isUnlisted(entry) {
+		inbox.dropUnlisted(entry.position)
 	}
 	inbox.removePooled(entry, entryDropped)
 	inbox.Counters.Increment(counter.PoolEntryDropped)

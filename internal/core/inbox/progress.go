@@ -29,7 +29,7 @@ func (inbox *Inbox) restoreProgress(stored *Progress) {
 	inbox.done, inbox.gaps, inbox.retention = slices.Clone(stored.Done), slices.Clone(stored.Gaps), slices.Clone(stored.RetentionMarks)
 	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated.clone()
 	inbox.openGaps = slices.Clone(stored.OpenGaps)
-	inbox.skips.mayHaveSkips, inbox.skips.end, inbox.void = stored.MayHaveSkips, stored.SkipEnd, stored.Void
+	inbox.skips.mayHaveSkips, inbox.skips.end, inbox.void = stored.MayHaveSkips, stored.SkipEnd, stored.Void.clone()
 	logEnd := inbox.Log.End()
 	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}
 	inbox.persistence.isHeadStale = stored.Epoch != nil && inbox.Chain.GetStoredEnd() > inbox.Chain.Head().Listed.End
@@ -104,7 +104,7 @@ func (inbox *Inbox) saveProgressIfDue() {
 
 // StoreProgress has the log store the present Progress at once.
 func (inbox *Inbox) StoreProgress() {
-	if !inbox.IsRestoring() && inbox.epochChange.next == nil {
+	if !inbox.IsRestoring() && inbox.change.epoch == nil {
 		inbox.saveProgress(true)
 	}
 }
@@ -121,6 +121,6 @@ func (inbox *Inbox) saveProgress(isUrgent bool) {
 		LogEnd: inbox.Log.End(), Epoch: inbox.Chain.Epoch(), Head: inbox.Chain.GetHeadCheckpoint(), Unverified: inbox.Chain.GetUnverified(),
 		Done: slices.Clone(inbox.done), Gaps: slices.Clone(inbox.gaps), CompleteUntil: inbox.completeUntil, BarHour: inbox.barHour,
 		OpenGaps: slices.Clone(inbox.openGaps), EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention),
-		Migrated: inbox.migrated.clone(), MayHaveSkips: inbox.skips.mayHaveSkips, SkipEnd: inbox.skips.end, Void: inbox.void,
+		Migrated: inbox.migrated.clone(), MayHaveSkips: inbox.skips.mayHaveSkips, SkipEnd: inbox.skips.end, Void: inbox.void.clone(),
 	}, isUrgent)
 }

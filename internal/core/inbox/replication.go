@@ -22,9 +22,7 @@ type completeHeight struct {
 // history does not count, so that relays which catch up do not stop acceptance.
 func (inbox *Inbox) updateCompleteHeight() {
 	state, head := &inbox.replication, inbox.Chain.Head()
-	if inbox.GetCompleteEnd() >= head.Listed.End {
-		inbox.completeUntil = max(inbox.completeUntil, head.Time)
-	} else if inbox.GetCompleteEnd() >= head.ReplicatedEnd {
+	if inbox.GetCompleteEnd() >= head.ReplicatedEnd && inbox.Chain.GetUnverified().End == 0 {
 		inbox.completeUntil = max(inbox.completeUntil, head.ReplicatedTime)
 	}
 	if state.completeHeight == head.Height || !inbox.Chain.IsVerified(head.ReplicatedEnd) {

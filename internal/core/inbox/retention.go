@@ -61,6 +61,9 @@ func (inbox *Inbox) applyRetention(pooledFrom Position) {
 	if len(inbox.retention) > 0 && inbox.isRelay() {
 		keptFrom = min(keptFrom, inbox.retention[0].Position)
 	}
+	if len(inbox.void.Unlisted) > 0 {
+		keptFrom = min(keptFrom, Position(inbox.void.Unlisted[0].First))
+	}
 	if inbox.isMigrating() {
 		keptFrom = 0
 	} else if unoffered := inbox.findUnoffered(); !unoffered.IsEmpty() {

@@ -137,7 +137,7 @@ func (inbox *Inbox) openHistory() {
 			}
 			inbox.openPositions(checkpoint, span, PriorityHistory, maxCount)
 			if inbox.GetCompleteEnd() >= checkpoint.Listed.End {
-				inbox.completeUntil = max(inbox.completeUntil, checkpoint.Time)
+				inbox.completeUntil = max(inbox.completeUntil, min(checkpoint.Time, head.ReplicatedTime))
 			}
 			table.historyCursor, openedCount = span.End, openedCount+span.Count()
 		case err == nil && isBelowFloor:

@@ -180,6 +180,7 @@ func (inbox *Inbox) closeSlot(s *slot) {
 func (inbox *Inbox) markDone(position chain.Position, logged Position) *slot {
 	inbox.done.Add(chain.Range{First: position, End: position + 1})
 	inbox.retention.add(RetentionMark{position + 1, logged})
+	inbox.markListed(position, logged)
 	if position >= inbox.Chain.Head().ReplicatedEnd {
 		inbox.replication.logEnd = max(inbox.replication.logEnd, logged+1)
 	}

@@ -25,8 +25,14 @@ const maxReactivationWait = time.Minute
 // time for which no node has a roster. The operator's signature bounds it, so a wrong time
 // in the log cannot outlast a restart.
 func getEarliestTime(config Config) clock.Network {
-	activation := config.Roster.GetActivation()
-	return min(activation, config.Log.StoredProgress().CompleteUntil)
+	stored := config.Log.StoredProgress()
+	reachedTime := stored.CompleteUntil
+	if stored.Head != nil {
+		reachedTime = stored.Head.Time
+	} else if stored.Epoch != nil {
+		reachedTime = stored.Epoch.Base.Time
+	}
+	return min(config.Roster.GetActivation(), reachedTime)
 }
 
 // HandleRoster implements Core.

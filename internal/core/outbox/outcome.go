@@ -99,8 +99,8 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && (pending.wasPredecessorFinal || pending.repeatCount >= maxRepeatCount) &&
 		head.Height > cmp.Or(pending.orphanedHeight, rejected.height)+chain.OrphanLifetime
 	isExhausted := pending.phase == phaseDropped && pending.repeatCount >= maxRepeatCount && predecessor == nil && rejected.reason == 0
-	// No node pools a message again whose listing an epoch has voided below the floor.
-	mayBeLost := outbox.Inbox.GetLoss().ReplicatedTime > pending.SubmittedAt
+	// All nodes may have removed a message whose listing an epoch has voided below the floor.
+	mayBeLost := outbox.Inbox.GetLoss().Head.ReplicatedTime > pending.SubmittedAt
 	switch {
 	case result == SearchGapAfterSending, result == SearchGapBeforeSending && (pending.recoveredSeriesCount >= gapSeriesCount || isExhausted), isExhausted && mayBeLost:
 		outbox.failInGap(pending)

@@ -79,6 +79,7 @@ func (outbox *Outbox) followChain(now clock.Instant) {
 	s.followedEpoch = followed.Epoch()
 	if first := followed.TakeAbandoned(); first < chain.MaxPosition {
 		outbox.voidPositions(first)
+		s.head.Height = min(s.head.Height, followed.Head().Height)
 	}
 	if head := followed.Head(); outbox.isIdle() {
 		s.scanned, s.head = append(s.scanned[:0], chain.Range{End: head.Listed.End}), *head

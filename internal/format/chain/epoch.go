@@ -183,8 +183,13 @@ func (epoch *Epoch) validate() error {
 	return epoch.Base.Validate()
 }
 
-// Bytes returns the signed encoding. The caller must not modify it.
-func (epoch *Epoch) Bytes() []byte { return epoch.encoded }
+// Bytes returns the signed encoding, or nil for a nil Epoch. The caller must not modify it.
+func (epoch *Epoch) Bytes() []byte {
+	if epoch == nil {
+		return nil
+	}
+	return epoch.encoded
+}
 
 // ID returns 0 for a nil Epoch.
 func (epoch *Epoch) ID() EpochID {

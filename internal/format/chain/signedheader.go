@@ -16,11 +16,22 @@ func (checkpoint *Checkpoint) GetSignedHeader() SignedHeader {
 	return signed
 }
 
-// VoidsReplicated reports whether a quorum of an earlier term has signed that positions are replicated which the epoch voids.
-func (epoch *Epoch) VoidsReplicated(network keys.NetworkID, signed *SignedHeader) bool {
-	if signed.Epoch == 0 || signed.Epoch >= epoch.ID() || signed.ReplicatedEnd <= epoch.GetValidEnd(signed.Epoch) || int(signed.SignatureCount) > len(signed.Signatures) {
+// Branch is the head of a chain that a later epoch has left, with the epoch under which it was signed.
+type Branch struct {
+	// Epoch is nil only in the zero Branch.
+	Epoch *Epoch
+	Head  SignedHeader
+}
+
+// VoidsReplicated reports whether the directories of branch have signed that positions are replicated which the epoch
+// voids. Their keys retire as in SignEpoch.
+func (epoch *Epoch) VoidsReplicated(network keys.NetworkID, branch *Branch) bool {
+	head := &branch.Head
+	if head.Epoch == 0 || head.Epoch != branch.Epoch.ID() || head.Epoch >= epoch.ID() || int(head.SignatureCount) > len(head.Signatures) {
 		return false
 	}
-	checkpoint := &Checkpoint{Header: signed.Header, Signatures: signed.Signatures[:signed.SignatureCount], hash: signed.ComputeHash()}
-	return epoch.verifyQuorum(network, checkpoint) == nil
+	validEnd := epoch.FindFork(branch.Epoch).End
+	isRetired := branch.Epoch.Number()+1 < epoch.Number() && validEnd <= epoch.Base.Floor
+	checkpoint := &Checkpoint{Header: head.Header, Signatures: head.Signatures[:head.SignatureCount], hash: head.ComputeHash()}
+	return !isRetired && head.ReplicatedEnd > validEnd && branch.Epoch.verifyQuorum(network, checkpoint) == nil
 }

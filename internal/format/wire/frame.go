@@ -62,7 +62,7 @@ type Frame struct {
 	Lists       *CheckpointReply
 	// Epoch is the encoding of a chain.Epoch, not yet verified. It goes to a neighbor with an older one.
 	Epoch []byte
-	// Loss is a void head whose replicated messages may not be listed again. It is not yet verified.
+	// Loss is a void head whose replicated messages may not be listed again. It is not yet verified. Epoch is then its own.
 	Loss *chain.SignedHeader
 	// DirectoryMessage passes between two directories.
 	DirectoryMessage []byte

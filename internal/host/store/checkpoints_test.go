@@ -24,7 +24,7 @@ func newFullProgress() *inbox.Progress {
 		CompleteUntil: 9, BarHour: 10, EarlyKeys: []inbox.EarlyKey{{Fingerprint: message.Fingerprint{Low: 11}, Position: 1, IsPooled: true}},
 		RetentionMarks: []inbox.RetentionMark{{End: 12, Position: 13}},
 		Migrated:       inbox.Migrated{LogEnd: 1, CompleteUntil: 14, MissedUntil: 15, ChannelGaps: []inbox.Gap{{Sequence: 16}}, Offered: chain.RangeSet{{End: 17}}, IsMatched: true},
-		Unverified:     chain.Range{First: 18, End: 19}, OpenGaps: []inbox.Gap{{Sequence: 20}}, Void: inbox.Void{RecordedUntil: 21},
+		Unverified:     chain.Range{First: 18, End: 19}, OpenGaps: []inbox.Gap{{Sequence: 20}}, Void: inbox.Void{RecordedUntil: 21, Unlisted: chain.RangeSet{{End: 22}}},
 	}
 }
 

@@ -130,9 +130,7 @@ func (log *diskLog) stageProgress() error {
 func estimateProgressSize(progress *inbox.Progress) int {
 	size := binary.Size(progress.Done) + binary.Size(progress.Gaps) + binary.Size(progress.EarlyKeys) +
 		binary.Size(progress.RetentionMarks) + binary.Size(progress.OpenGaps) + binary.Size(progress.Migrated.ChannelGaps) + binary.Size(progress.Migrated.Offered)
-	if progress.Epoch != nil {
-		size += len(progress.Epoch.Bytes())
-	}
+	size += binary.Size(progress.Void.Unlisted) + len(progress.Epoch.Bytes()) + len(progress.Void.Own.Epoch.Bytes()) + len(progress.Void.Loss.Epoch.Bytes())
 	if progress.Head != nil {
 		size += len(progress.Head.Bytes())
 	}

@@ -37,6 +37,15 @@ type storedMigrated struct {
 	IsMatched                  bool
 }
 
+type storedVoid struct {
+	Unlisted      chain.RangeSet
+	Own           chain.Branch
+	CompleteEnd   chain.Position
+	LogEnd        inbox.Position
+	Loss          chain.Branch
+	RecordedUntil clock.Network
+}
+
 // These are encoded as they are.
 var (
 	_ = struct {
@@ -48,13 +57,6 @@ var (
 		End      chain.Position
 		Position inbox.Position
 	}(inbox.RetentionMark{})
-	_ = struct {
-		Head          chain.SignedHeader
-		CompleteEnd   chain.Position
-		LogEnd        inbox.Position
-		Loss          chain.SignedHeader
-		RecordedUntil clock.Network
-	}(inbox.Void{})
 )
 
 // storedGap is an inbox.Gap in the manifest or in a record.
@@ -67,20 +69,28 @@ type storedGap struct {
 
 func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	stored, migrated := storedProgress(*progress), storedMigrated(progress.Migrated)
-	var epoch, head []byte
-	if stored.Epoch != nil {
-		epoch = stored.Epoch.Bytes()
-	}
+	var head []byte
 	if stored.Head != nil {
 		head = stored.Head.Bytes()
 	}
-	output = appendList(appendList(appendValue(output, stored.LogEnd), epoch), head)
+	output = appendList(appendList(appendValue(output, stored.LogEnd), stored.Epoch.Bytes()), head)
 	output = appendList(appendList(appendValue(output, stored.Unverified), stored.Done), stored.Gaps)
 	output = appendValue(appendValue(output, stored.CompleteUntil), stored.BarHour)
 	output = appendList(appendList(appendList(output, stored.OpenGaps), stored.EarlyKeys), stored.RetentionMarks)
 	output = appendValue(appendValue(appendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
 	output = appendValue(appendValue(appendList(appendList(output, migrated.ChannelGaps), migrated.Offered), migrated.IsMatched), stored.MayHaveSkips)
-	return appendValue(appendValue(output, stored.SkipEnd), stored.Void)
+	output = appendValue(output, stored.SkipEnd)
+	void := storedVoid(stored.Void)
+	output = appendValue(appendValue(appendBranch(appendList(output, void.Unlisted), void.Own), void.CompleteEnd), void.LogEnd)
+	return appendValue(appendBranch(output, void.Loss), void.RecordedUntil)
+}
+
+func appendBranch(output []byte, branch chain.Branch) []byte {
+	return appendValue(appendList(output, branch.Epoch.Bytes()), branch.Head)
+}
+
+func decodeBranch(input *decoder) chain.Branch {
+	return chain.Branch{Epoch: decodeOptional(input, chain.ParseTrustedEpoch), Head: decodeValue[chain.SignedHeader](input)}
 }
 
 func decodeProgress(input *decoder) *inbox.Progress {
@@ -93,7 +103,11 @@ func decodeProgress(input *decoder) *inbox.Progress {
 			decodeValue[inbox.Position](input), decodeValue[clock.Network](input), decodeValue[clock.Network](input),
 			decodeList[inbox.Gap](input), decodeList[chain.Range](input), decodeValue[bool](input),
 		}),
-		decodeValue[bool](input), decodeValue[chain.Position](input), decodeValue[inbox.Void](input),
+		decodeValue[bool](input), decodeValue[chain.Position](input),
+		inbox.Void(storedVoid{
+			decodeList[chain.Range](input), decodeBranch(input), decodeValue[chain.Position](input), decodeValue[inbox.Position](input),
+			decodeBranch(input), decodeValue[clock.Network](input),
+		}),
 	})
 }
 

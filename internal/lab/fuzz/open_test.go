@@ -12,7 +12,6 @@ import (
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
 		"late-acceptance-in-a-minority.toml":  "late-acceptance-in-a-minority",
-		"late-tip-after-fork.toml":            "late-tip-after-fork",
 		"split-bitmaps-fail-queued-tips.toml": "split-bitmaps-fail-queued-tips",
 	} {
 		t.Run(fileName, func(t *testing.T) {
