@@ -205,7 +205,7 @@ func (server *server) waitUntilRegistryIsCurrent(ctx context.Context) error {
 			err = server.refreshSerial(state).checkRegistryIsCurrent(server.monitor.getContact())
 		}
 		mayEnd := errors.Is(err, errNoContact) && time.Since(server.startedAt) <= catchUpTimeout
-		if errors.Is(err, errUnknownRoster) && time.Now().Before(deadline) {
+		if err != nil && !mayEnd && time.Now().Before(deadline) {
 			mayEnd, _ = server.operator.isRolledBack(state.network.Revision) // The publisher has yet to read a recovery.
 		}
 		if !mayEnd || wait.Sleep(ctx, contactSampleInterval) != nil {

@@ -25,7 +25,7 @@ const (
 // DirectoryHealth is the service's latest survey.
 type DirectoryHealth struct {
 	DirectorySet
-	// IsKnown: the operator's node runs, and has had the time to receive a checkpoint.
+	// IsKnown: the operator's node runs, and it and the directories have had the time to start.
 	IsKnown bool `json:"known"`
 	// OldestPooledSeconds is how long the oldest message at that node has awaited a verdict.
 	OldestPooledSeconds float64 `json:"oldest_pooled_s"`
@@ -52,7 +52,7 @@ func (server *server) surveyDirectories(ctx context.Context, getStatus func() no
 		latest := DirectoryHealth{DirectorySet: describeDirectories(survey, names), OldestPooledSeconds: status.OldestPooledAge.Seconds()}
 		// The node's own view cannot be forged by a directory.
 		latest.IsFresh, latest.HasConflict = status.IsFresh, status.HasConflict || latest.HasConflict
-		latest.IsKnown = status.IsFresh || time.Since(startedAt) > 2*follower.StaleTimeout
+		latest.IsKnown = status.IsFresh && latest.LiveCount == len(latest.Directories) || time.Since(startedAt) > 2*follower.StaleTimeout
 		if ctx.Err() == nil {
 			server.health.editHealth(func(health *Health) { health.Directories = latest })
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/admin/appointment"
 	"treecast/internal/core/node"
 	"treecast/internal/host/desk"
 	"treecast/internal/host/diagnosis"
@@ -52,6 +53,8 @@ type Health struct {
 	IsConnected bool `json:"connected"`
 	// IsCutOff: the directory node has no link or no proven majority, and that is not due to its start or to a brief loss.
 	IsCutOff bool `json:"cut_off"`
+	// LacksQuorum: too few directories have answered the latest attempt to list a change.
+	LacksQuorum bool `json:"lacks_quorum"`
 	// HasSpread: the relays are known to have the roster that was published last.
 	HasSpread bool `json:"spread"`
 	// AnsweredProbeCount counts the answers of relays since the service started, apart from those without a proven majority.
@@ -188,7 +191,7 @@ func (server *server) describeHealth() Health {
 	health.KnownSerial, health.AnsweredProbeCount = contact.knownSerial, contact.answeredProbeCount
 	hasUnreadChanges, _ := server.operator.isRolledBack(state.network.Revision) // The publisher may be waiting for the directories.
 	health.HasUnpublishedChanges = hasUnreadChanges || state.revision != state.network.Revision || server.operator.areGrantsOutdated(state.newest)
-	health.HasUnlistedChanges = state.hasUnlistedChanges(contact.chain)
+	health.HasUnlistedChanges, health.LacksQuorum = state.hasUnlistedChanges(contact.chain), errors.Is(state.obstacle, appointment.ErrNoQuorum)
 	if newest := state.newest; newest != nil {
 		health.HasSpread = contact.spreadSerial >= newest.Serial
 		health.PublishedSerial, health.ActivationTime = newest.Serial, desk.GetActivationTime(newest.Header)

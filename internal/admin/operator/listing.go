@@ -32,7 +32,7 @@ var (
 
 // Listing relates the registry to chain.Header.Registry.
 type Listing struct {
-	// Versions are the latest of this registry, oldest first. Each is stored before it is proposed.
+	// Versions are the latest of this registry and those that Recover has adopted, oldest first. Each is stored before it is proposed.
 	Versions []chain.RegistryVersion `json:"versions,omitempty"`
 	// IsDue: the last version lacks a change.
 	IsDue bool `json:"due,omitempty"`
@@ -212,6 +212,9 @@ func (operator *Operator) addVersion(listed chain.RegistryVersion) (network Netw
 		}
 		next, seed, listing := chain.RegistryVersion{Serial: max(registry.Serial, registry.MinSerial)}, drawSeed(), &registry.Listing
 		copy(next.ID[:], seed[:])
+		if listing.IsRecovered && !slices.Contains(listing.Versions, listed) { // A new epoch's base can still have it.
+			listing.Versions = append(listing.Versions, listed)
+		}
 		listing.Versions, listing.IsDue = append(listing.Versions[max(len(listing.Versions)+1-maxVersionCount, 0):], next), false
 		network = registry.Network
 		return nil

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"treecast/internal/admin/appointment"
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/core/node"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
@@ -164,5 +166,44 @@ func TestRestoredBackupPublishesNothingBeforeRecover(t *testing.T) {
 	runWithFakeTime(t, func(t *testing.T, f *fixture) {
 		_, service := startMockChain(f.restoreBackup())
 		checkPublication(t, service, 1, errRestored)
+	})
+}
+
+func TestRecoveryOutlastsAnEpochWhoseBaseLacksIt(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		mock, service := startMockChain(f)
+		standby := f.restoreBackup()
+		f.requestRoster(service)
+		lostVersion := mock.listed
+		standby.recoverFrom(f)
+		service = mock.createServer(standby)
+		serial := standby.requestRoster(service).Serial
+
+		mock.listed = lostVersion
+		checkNoError(t, standby.Revoke([]string{"0"}))
+		checkPublication(t, service, serial+1, nil)
+	})
+}
+
+func TestJoinAwaitsTheReadingOfANoNetworkConfirmation(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		service := f.startPublisher()
+		advanceTime(2 * catchUpTimeout)
+		checkNoError(t, f.ConfirmNoNetwork())
+		checkNoError(t, service.checkMayRedeem(t.Context(), enrollment.Secret{}))
+	})
+}
+
+func TestRevocationReportsALostQuorumAtOnce(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		mock, service := startMockChain(f)
+		service.monitor.recordStatus(node.Status{})
+		mock.isUnreachable = true
+		checkNoError(t, errors.Join(f.ConfirmNoNetwork(), f.Revoke([]string{"0"})))
+		service.pollRegistry()
+		isFinal, err := service.describeHealth().findObstacle(0, false)
+		if checkError(t, err, "no quorum"); !isFinal {
+			t.Error("the command would wait for its timeout")
+		}
 	})
 }

@@ -98,7 +98,7 @@ func (health Health) findObstacle(revision uint64, hasEvidence bool) (isFinal bo
 	case health.Revision < revision:
 		return false, errors.New("the service has not read the change")
 	case isBlocked:
-		return health.IsConnected || health.IsCutOff, errors.New(blocker.Message)
+		return health.IsConnected || health.IsCutOff || health.LacksQuorum, errors.New(blocker.Message)
 	case health.IsConnected && hasEvidence && health.HasUnlistedChanges && health.HasUnpublishedChanges:
 		return health.IsCutOff, errors.New("the chain has not listed the change")
 	case health.IsConnected && hasEvidence:

@@ -90,7 +90,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		fmt.Sprintf("the network is near its capacity and admits %.0f%% of submissions", 100*status.AdmissionProbability))
 	warn(node.areTokensRequired(), "tokens_required",
 		"the network is flooded or overloaded, and each member may send only its share of broadcasts")
-	warn(status.IsReady && node.isBeyondFaultBound(), "fault_bound_exceeded",
+	// The first batches also lack the cells of the relays that start together with this node.
+	warn(status.IsReady && node.isBeyondFaultBound() && node.now.Local.Sub(node.catchUp.startedAt) > 2*maxCatchUpWait, "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
 	warn(node.prober.IsTooDistant(), "delay_too_high", tooDistantReason)
 	conflictingSigners := node.availability.ListConflictingSigners()
@@ -122,7 +123,7 @@ func (node *Node) listChainWarnings(status *Status) (warnings []Warning) {
 	case chain.Epoch == nil:
 		warnings = append(warnings, Warning{"no_checkpoints", "the operator has not appointed the directories yet" + consequence})
 	case node.inbox.Chain.HasConflict():
-		warnings = append(warnings, Warning{"checkpoint_conflict", "the directories have signed conflicting checkpoints" + consequence + " until the operator replaces them"})
+		warnings = append(warnings, Warning{"checkpoint_conflict", "the directories have signed conflicting checkpoints" + consequence + " until most relays agree on one, or the operator replaces the directories"})
 	case !chain.IsFresh && node.now.Local.Sub(node.catchUp.startedAt) > maxCatchUpWait:
 		warnings = append(warnings, Warning{"no_checkpoints", "no new checkpoints arrive from the directories" + consequence})
 	case chain.Head.ReplicatedEnd < chain.Head.Listed.End && node.now.Network.Sub(chain.Head.ReplicatedTime) > maxQuietReplicationLag:
