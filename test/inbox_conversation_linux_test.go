@@ -82,7 +82,7 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	senderTab.findReplies(tipSecret)
 	senderTab.waitForText("#replies blockquote", conversationQuestion)
 	senderTab.waitForText("#replies strong", "devnet node 6")
-	senderTab.fillField("#author-text", conversationAnswer)
+	senderTab.fillField("#replies textarea", conversationAnswer)
 	senderTab.activateControl("#replies button")
 	senderTab.waitForText("#author-outcome", "Accepted")
 	senderTab.checkOnScreen("#author-outcome")

@@ -39,9 +39,9 @@ const createPayloadNodes = ({ payload }) => createTextNodes(decodePayload(payloa
 
 const createQuotationNodes = (tip) => [createElement('strong', {}, tip.status ? `Later ${tip.status}: ` : ''), ...createPayloadNodes(tip)];
 
-// Sends the text of the dialog, and returns false if nothing was or will be stored.
-async function sendText(dialog, options) {
-  const [{ id, value: text }, outcome, controls] = ['textarea', '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
+// Sends the text of the field with id, and returns false if nothing was or will be stored.
+async function sendText(dialog, id, options) {
+  const [{ value: text }, outcome, controls] = [`#${id}`, '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
   const refuseText = (reason) => { showOutcome(outcome, `Not sent. ${reason}`); return false; };
   if (!text.trim() && options.query.kind !== 'retraction') return refuseText('The text is empty.');
   const disclosure = findDisclosure(text);
@@ -73,7 +73,7 @@ export function openQuestion(tip) {
     const created = getElement('accepts-answer').checked
       ? showNewSecret(getElement('question-secrets'), 'Enter it under “Use a secret” to read the answer.') : undefined;
     const query = { kind: 'question', to: tip.id, signed: getElement('is-signed').checked };
-    if (!await sendText(questionDialog, { query, secret: created?.secret })) created?.eraseSecret();
+    if (!await sendText(questionDialog, 'question', { query, secret: created?.secret })) created?.eraseSecret();
   };
   questionDialog.showModal();
   getElement('question').focus();
@@ -90,7 +90,7 @@ function readSecret() {
 
 function sendAsAuthor(kind, to) {
   const { secret, linkedCount, lastRevision } = readSecret();
-  if (secret) sendText(authorDialog, { secret, query: { kind, to, linked_count: linkedCount, last_revision: lastRevision } });
+  if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, query: { kind, to, linked_count: linkedCount, last_revision: lastRevision } });
 }
 
 function createReplyElement(reply) {
@@ -104,7 +104,12 @@ function createReplyElement(reply) {
     element.firstChild.after(quotation);
     fetchJSON('GET', `/v1/messages/${reply.tip_id}`).then((tip) => quotation.replaceChildren(...createQuotationNodes(tip)), () => {});
   }
-  if (reply.accepts_answers) element.append(createElement('button', { onclick: () => sendAsAuthor('answer', reply.id) }, 'Send the text below as a private answer'));
+  if (reply.accepts_answers) { // An answer has its own field, so that no button can publish it.
+    const id = `answer-${reply.id}`;
+    element.append(
+      createElement('textarea', { id, value: getElement(id)?.value ?? '', rows: 2, dir: 'auto', autocomplete: 'off', ariaLabel: 'Private answer', placeholder: 'A private answer' }),
+      createElement('button', { onclick: () => sendAsAuthor('answer', reply.id) }, 'Send the private answer'));
+  }
   return element;
 }
 
