@@ -17,10 +17,15 @@ type Filter struct {
 	Tag string
 	// Watch, if not empty, is the name of a Watch whose query must match, or AnyWatch.
 	Watch string
+	// HasAllAmendments adds the amendments that do not match, with IsUnmatched. Only a stream accepts it.
+	HasAllAmendments bool
 }
 
 // newQuery returns the filter's parameters, and pairs as the function newQuery does.
 func (filter Filter) newQuery(pairs ...string) url.Values {
+	if filter.HasAllAmendments {
+		pairs = append(pairs, "all_amendments", "true")
+	}
 	return newQuery(append(pairs, "match", filter.Match, "text", filter.Text, "tag", filter.Tag, "watch", filter.Watch)...)
 }
 

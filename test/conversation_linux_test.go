@@ -272,3 +272,20 @@ func checkServiceCertifiesNames(t *testing.T) {
 	network.Operator.Run("operator", "revoke", "São Paulo Post")
 	sender.WaitForOutput("unsigned question:  "+conversationQuestion, "replies", "--secret-file", "secret")
 }
+
+func TestForwardPostsTheRetractionOfAMatchingCorrection(t *testing.T) {
+	ctx := startParallelTest(t)
+	desk, tipSecret := startCluster(ctx, t, 4).Nodes[3], client.NewSecret()
+	checkPost := startForwarding(ctx, t, desk)
+	broadcastText := func(kind client.Kind, text string) string {
+		receipt, err := desk.Client.Broadcast(ctx, client.Submission{Kind: kind, Secret: tipSecret, Payload: []byte(text)})
+		checkNoError(t, err)
+		return receipt.ID
+	}
+	tipID := broadcastText(client.KindTip, "The permit was backdated.")
+	broadcastText(client.KindCorrection, "The license was backdated.")
+	broadcastText(client.KindCorrection, conversationTip)
+	checkPost(conversationTip, client.KindCorrection, tipID)
+	broadcastText(client.KindRetraction, conversationRetraction)
+	checkPost(conversationRetraction, client.KindRetraction, tipID)
+}

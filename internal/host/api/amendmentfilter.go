@@ -15,12 +15,15 @@ func (filter *entryFilter) matchesAmendedTip(entry store.Entry) bool {
 	case annotation.TipID == "":
 		return !filter.omitsUnknownTips // The reader may have had the tip before retention removed it.
 	}
-	return filter.matchesMessage(annotation.TipTag, annotation.TipText)
+	return filter.hasAllAmendments || filter.matchesMessage(annotation.TipTag, annotation.TipText)
 }
 
-// markUnmatched returns a selected entry, with IsUnmatched if only the absence of its tip has selected it.
+// markUnmatched returns a selected entry, with IsUnmatched if it is an amendment, and neither it nor a stored tip matches.
 func (filter *entryFilter) markUnmatched(entry store.Entry) store.Entry {
-	if isAmendment(entry) && entry.Annotation.TipID == "" && !filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) {
+	if !isAmendment(entry) || filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) {
+		return entry
+	}
+	if entry.Annotation.TipID == "" || !filter.matchesMessage(entry.Annotation.TipTag, entry.Annotation.TipText) {
 		entry.Annotation = new(*entry.Annotation) // Streams share the original.
 		entry.Annotation.IsUnmatched = true
 	}

@@ -25,6 +25,8 @@ type entryFilter struct {
 	tag []byte
 	// omitsUnknownTips: an amendment whose tip is not stored matches only by its own text.
 	omitsUnknownTips bool
+	// hasAllAmendments: every amendment matches.
+	hasAllAmendments bool
 }
 
 func parseQueryText(text string, parse func(string) (query.Query, error)) (query.Query, error) {
@@ -45,6 +47,9 @@ func (handler *handler) parseFilter(parameters url.Values) (filter entryFilter, 
 		return filter, err
 	}
 	filter.fixedQuery, filter.watchName = query.MatchAll(expression, words), parameters.Get("watch")
+	if filter.hasAllAmendments, err = parseFlag(parameters, "all_amendments"); err != nil {
+		return filter, err
+	}
 	const tagSize = len(message.Tag{})
 	filter.tag, err = hex.DecodeString(parameters.Get("tag"))
 	if parameters.Has("tag") && (err != nil || len(filter.tag) != tagSize && len(filter.tag) != tagSize/2) {

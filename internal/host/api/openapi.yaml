@@ -158,6 +158,7 @@ paths:
         - $ref: "#/components/parameters/Text"
         - $ref: "#/components/parameters/Tag"
         - $ref: "#/components/parameters/Watch"
+        - {name: all_amendments, in: query, schema: {type: boolean}, description: "Also send the amendments that do not match, with is_unmatched."}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Takes priority over after.}
       responses:
         "200":
@@ -523,7 +524,7 @@ components:
         author_key: {type: string, description: "A tip and its amendments share it, and nobody without their secret can use it."}
         kind: {type: string, enum: [correction, retraction], description: Absent in a tip.}
         tip_id: {type: string, description: "The tip that this entry amends, if the node stores it."}
-        is_unmatched: {type: boolean, description: Present in an amendment that passes the filter only because the node lacks its tip.}
+        is_unmatched: {type: boolean, description: Present in an amendment that passes the filter only by all_amendments or because the node lacks its tip.}
         status: {type: string, enum: [corrected, retracted], description: Present in an amended tip and in a superseded correction.}
         amendment:
           description: The retraction, or else the latest correction. Present with status.

@@ -64,6 +64,7 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		}
 		return file.storeCursor(nextCursor)
 	}
+	forwarder.Filter.HasAllAmendments = true // The webhook may have a tip by its correction, or by an earlier query.
 	for {
 		err := forwarder.Node.FollowMatches(ctx, file.cursor, forwarder.Filter, func(entry client.Entry) error {
 			return forwardEntry(entry, entry.Cursor)
