@@ -29,7 +29,7 @@ That costs disk and a few reads per block, about 40 ms per million tips, but lea
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| When to build | At each delivery: it exceeds a node's whole CPU budget. During a search's scan: the files would show how far it got | The whole log from the first search on |
+| When to build | At each delivery: it exceeds a node's whole CPU budget. During a search's scan: the files would show how far it got | The whole log from the first login or search on |
 | Whether it counts toward `retention_size` | Yes: a search would delete tips | No, and a full disk deletes it |
 | An amendment, which matches if its tip does | The tip's keys: that tip can arrive later | A candidate of every search |
 
@@ -43,6 +43,14 @@ That costs disk and a few reads per block, about 40 ms per million tips, but lea
 | A key for each block of 128 characters | `نن` 5.3 s, as Arabic and Cyrillic shared keys | 932 ms |
 
 After those, 5 of the 200 queries took over 200 ms. `نن` still shared its keys with `نا`, and phrases of Chinese words had no pairs. Both were then changed.
+
+## The first search
+
+| Option, on a million tips | First search without a match | Verdict |
+|---|---|---|
+| Index from the first search on | 16.4 s, and 31 ms for a frequent word. Matches appear as they are found | Kept for nodes without an inbox |
+| A faster or parallel scan | Not built. Reading and checksumming alone take 0.8 s of CPU, and all 32 cores would need 0.5 s for the 16.4 s | It misses the target, and a node has one processor |
+| Index from the first login on (chosen) | 48 ms from 78 s after that login on, and as before until then | The node pays 72 µs per tip from then on. Its disk no longer shows whether the user has searched |
 
 ## What remains
 
