@@ -61,7 +61,7 @@ Each row is one run of 25 s, side by side with the others, on a busy machine wit
 | **At most 2 open requests to a directory** | 0.50, 0.70 s | 0 | 0.54, 0.78 s | 18 |
 | That, and the requester also counts its share, and stops at it | 0.50, 0.72 s | 0 | 0.56, 0.81 s | 10 |
 
-The last was not kept. Announcing every 100 ms instead of 400 had hidden half of the problem, for 7% more CPU time.
+The last was not kept. In `peak.toml` with 3,000 simulated peers, neither changed that time or the ingress. Announcing every 100 ms instead of 400 had hidden half of the problem, for 7% more CPU time.
 
 ## Idle traffic
 

@@ -174,6 +174,13 @@ The method is that of the third, with runs of 25 s on a tmpfs.
 The second pass had reverted a like change for its gain of 2%. The tree has since grown to 15 seals. This one has no key schedule of its own: it hashes the secret and both public keys once, as the one-step derivation of
 NIST SP 800-56C does, and is tested against OpenSSL's primitives.
 
+| Tried on the disk, and not kept | µs per delivery, from 112.0 | Price |
+|---|---|---|
+| A checkpoint every 500 ms | 109.1 | Acceptance is 0.4 s later in the simulator |
+| Polling every 50 ms under load | 103.3 | The p50 among 32 nodes is 0.07 s later, and more with each further hop |
+| A commit every 500 ms | 107.1 | The p50 is 0.3 s later |
+| All three | 100.3 | |
+
 Sealing cover only to its depth would save an estimated 7% under load and 17% when idle. It was not built, because a node's CPU time would then show which of its trees can carry a tip.
 
 ## What remains
