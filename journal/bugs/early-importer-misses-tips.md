@@ -8,6 +8,7 @@ It pools the oldest of those each second, at 1/16 of the network's rate, and aga
 
 A critical roster field would stop the old release, but the new one cannot send it a roster: their wire versions differ. Importing the newest log instead would let a liar become the importer.
 
-A desk that has a gap over listed positions offers nothing, because it cannot tell which entries are listed. Neither does one in a network that always needs tokens.
+A desk that has a gap over listed positions offers nothing, because it cannot tell which entries are listed. Neither can one in a network that always needs tokens, because the appointment voids those.
+There, every upgraded desk records a gap from its last complete moment until most relays follow the chain. It cannot tell whether the operator's node upgraded last, so the gap may cover nothing.
 
-Test: `TestUpgradedDeskPoolsEveryEntryThatTheImportLacks`, with 40,000 entries, token mode and a crash.
+Tests: `TestUpgradeUnderPermanentTokensGivesAGapOnceMostRelaysFollowTheChain`, and `TestUpgradedDeskPoolsEveryEntryThatTheImportLacks`, with 40,000 entries, token mode and a crash.

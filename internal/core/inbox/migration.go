@@ -108,13 +108,24 @@ func (inbox *Inbox) finishMigration() {
 	if inbox.migrated.IsMatched || !inbox.isMigrating() && head.Import.From == 0 || head.Epoch == 0 || head.Import.IsOpen || inbox.GetCompleteEnd() < head.Import.End {
 		return
 	}
+	// Here no desk can offer what the import lacks. The earlier release may have accepted messages until most relays followed the chain.
+	if inbox.isMigrating() && inbox.areTokensPermanent() {
+		if head.ReplicatedHeight == 0 {
+			return
+		}
+		inbox.appendGapSinceUpgrade(head.Time)
+	}
 	hasLaterGap := inbox.gaps.Contains(max(head.Import.End, 1) - 1)
 	if from := head.Import.From; from != 0 && !inbox.wasCompleteAt(from) && !hasLaterGap {
 		inbox.barHour = max(inbox.barHour, getHourAfter(from))
-		inbox.appendGap(Gap{From: max(min(inbox.migrated.CompleteUntil.Add(-spreadTime), from), 0), Until: from})
+		inbox.appendGapSinceUpgrade(from)
 	}
 	inbox.migrated.IsMatched = true
 	inbox.saveProgress(true)
+}
+
+func (inbox *Inbox) appendGapSinceUpgrade(until clock.Network) {
+	inbox.appendGap(Gap{From: max(min(inbox.migrated.CompleteUntil.Add(-spreadTime), until), 0), Until: until})
 }
 
 // isBehindMigratedGap reports whether the earlier release has told readers that it will never deliver candidate.

@@ -140,10 +140,14 @@ func (inbox *Inbox) GetTokenMode(now clock.Instant) chain.TokenMode {
 	switch {
 	case !inbox.Roster.HasTokens():
 		return chain.TokensOff
-	case inbox.Roster.Parameters.TokenThresholdPercent == 0:
+	case inbox.areTokensPermanent():
 		return chain.TokensEnforced
 	}
 	return inbox.Chain.GetTokenMode(now)
+}
+
+func (inbox *Inbox) areTokensPermanent() bool {
+	return inbox.Roster.HasTokens() && inbox.Roster.Parameters.TokenThresholdPercent == 0
 }
 
 // applyTokenMode drops the entries without a valid token when enforcement begins, or the token key changes. A

@@ -76,6 +76,19 @@ func TestFloorWithinTheImportGivesAGapOnlyToADeskThatWasAbsent(t *testing.T) {
 	}
 }
 
+func TestUpgradeUnderPermanentTokensGivesAGapOnceMostRelaysFollowTheChain(t *testing.T) {
+	runDesk(t, func(t *testing.T, d *desk) {
+		d.Log().AppendMessage(signChannel("earlier")[0], d.now.Network)
+		d.network.Roster = rostertest.NewRosterWithTokens(t, 4, roster.TokenKey{Modulus: [256]byte{0x80}}, func(parameters *roster.Parameters) { parameters.TokenThresholdPercent = 0 })
+		d.upgradeDesk(d.now.Network, 0)
+		d.listMessages()
+		d.requireEntries("", "earlier")
+		d.header.ReplicatedHeight = d.header.Height
+		d.listMessages()
+		d.requireEntries("", "earlier missed:0")
+	})
+}
+
 func TestUpgradedDeskPoolsEveryEntryThatTheImportLacks(t *testing.T) {
 	const entryCount = 40_000
 	runDesk(t, func(t *testing.T, d *desk) {
