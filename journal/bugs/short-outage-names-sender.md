@@ -17,7 +17,10 @@ that has just returned are right for it. With the outbox's delays and a model of
 **Narrowed.** A returning desk now [holds](../../docs/protocol.md#the-hold) its tips in proportion to its outage, so the first tips after a return are no longer likely to be its own. That bounds how often an accusation is right.
 It does not lower the share of waiting tips for which the constant guess is right: by calculation, a minute leaves 92% named and P4 needs 2 hours. The test is `TestBroadcastsAroundAnOutageLeaveUniformlyAfterIt`.
 
-**The hold is not stored**, so another restart ends it for the tips that were submitted since the return. After an outage of 14 hours among 1,000 members, 20 of 20 then left within 2 minutes, where one in 30 should.
-A fix must store its end within the reserve of an upgraded outbox, and erase it afterwards, because it dates the tips.
+**Fixed: a second restart ended the hold** of the tips that were submitted since the return. After an outage of 14 hours among 1,000 members, 20 of 20 then left within 2 minutes, where one in 30 should.
+Such a tip is now stored with the start of the outage as its time, so the next process draws a hold for the same backlog. That needs no new field. The hold and the deferral are now one draw with two spreads, and either ends a burst that the outage has interrupted.
+The test is `TestRestartDoesNotEndTheHoldOfANewBroadcast`.
 
-Expected failures: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage` and `TestRestartDoesNotEndTheHoldOfANewBroadcast`.
+**Why the rest stays open.** The deferral would no longer lose an unsent tip, but it would delay every tip that meets a restart by 3.6 hours on average among 1,000 members.
+
+Expected failure: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage`.

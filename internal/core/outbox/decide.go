@@ -30,7 +30,7 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 	if outbox.conditions.isReady() {
 		outbox.readyAt = now
 	}
-	outbox.deferStaleBroadcasts(now)
+	outbox.holdAfterOutage(now)
 	outbox.recordUptime(now.Network)
 	outbox.followChain(now)
 	outbox.advanceChannelCheck(now)
@@ -63,8 +63,8 @@ func (outbox *Outbox) advanceBroadcast(now clock.Instant, pending, predecessor *
 	if pending.phase != phaseSending && now.Local.Add(deadlineTolerance) >= pending.decideAt {
 		outbox.decidePhase(now, pending, predecessor)
 	}
-	// Until wasReady, the passed hour must stay, because deferStaleBroadcasts has yet to see it.
-	if pending.phase == phaseDue && outbox.wasReady && outbox.needsRenewal(pending) && outbox.canSend(pending) {
+	// Until wasReady, the passed hour must stay, because holdAfterOutage has yet to see it.
+	if pending.phase == phaseDue && outbox.wasReady && !outbox.isHeld(pending) && outbox.needsRenewal(pending) && outbox.canSend(pending) {
 		outbox.renewChannel(now.Network, pending)
 	}
 }

@@ -76,10 +76,8 @@ type transmission struct {
 	// admissionProbability applied to the submission. It is 0 after a restart.
 	admissionProbability float64
 
-	// deferredUntil: no burst starts earlier. outageDeferredUntil is its latest value that an outage has caused.
-	deferredUntil, outageDeferredUntil clock.Local
-	// heldUntil: no burst starts earlier either (hold.go).
-	heldUntil clock.Local
+	// No burst starts before deferredUntil (backoff.go) or heldUntil (hold.go).
+	deferredUntil, heldUntil clock.Local
 	// isRenewalUnstored: a restart would resume from an earlier version of Message.
 	isRenewalUnstored bool
 	// firstSentAt is when this process cleared Renewal.IsUnsent, or 0.

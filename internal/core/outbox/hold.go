@@ -2,49 +2,149 @@ package outbox
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
 // Tips accumulate while a desk is down, in its outbox or with its user, and colluders see when it returns. If the backlog of
 // an outage leaves uniformly within a time J, the desk is at most 1 + outage / J times as likely a sender as any other.
+// So a node that resumes holds its anonymous broadcasts. A deferral is the longer hold of one whose passed hour shows its wait.
 
-// maxReturnPosterior is about how often colluders are right if they accuse a desk because it has just returned.
-const maxReturnPosterior = 0.02
+const (
+	// maxReturnPosterior is about how often colluders are right if they accuse a desk because it has just returned.
+	maxReturnPosterior = 0.02
+	// maxDeferral trades the delay of a late broadcast against the number of desks that
+	// have returned meanwhile. It is exceeded only if those would be under minReturnCount.
+	maxDeferral    = time.Hour
+	minReturnCount = 72
+	// hourlyReturnShare assumes that 8% of the members are honest and down, for 8 hours on average.
+	hourlyReturnShare = 0.01
+	// maxTickInterval is exceeded only if the process was paused or its host suspended.
+	maxTickInterval = 10 * time.Second
+)
 
-// drawHold holds the anonymous broadcasts of a node that has resumed, and those that are submitted soon after. It precedes recordUptime.
-func (outbox *Outbox) drawHold(now clock.Instant) {
-	if !outbox.Roster.IsLarge() {
-		return
+// DeferralReason describes the state in which Outbox.HasDeferred is true.
+const DeferralReason = "a broadcast follows an outage of this node or has had many attempts, and is deferred " +
+	"by up to an hour, or 8 in a network of under 7,200 members, so that its arrival does not reveal its sender; keep the node running"
+
+// holdAfterOutage acts when the node is ready again after a start, a pause or any other outage. It precedes recordUptime.
+func (outbox *Outbox) holdAfterOutage(now clock.Instant) {
+	isReady := outbox.conditions.isReady() && outbox.conditions.NoTreeReason == ""
+	hasResumed := isReady && (!outbox.wasReady || now.Local.Sub(outbox.tickedAt) > maxTickInterval)
+	if outbox.wasReady, outbox.tickedAt = isReady, now.Local; hasResumed {
+		outbox.resumedAt = now.Local
+		outbox.drawHolds(now)
 	}
-	backlogFrom := cmp.Or(outbox.uptime.currentUntil, outbox.storedHeadTime, now.Network)
+	for _, sent := range outbox.entries {
+		if !isReady && sent.phase == phaseSending && outbox.isAnonymous(sent) && sent.Message.Hour() < message.GetHour(now.Network) {
+			sent.phase = phaseWaiting // a node that wakes from a suspension emits trees before it is ready
+		}
+	}
+}
+
+// drawHolds uses one draw for all broadcasts, because the first of several would come sooner after the return.
+func (outbox *Outbox) drawHolds(now clock.Instant) {
+	share, channelHolds := outbox.random.Float64(), map[message.Tag]clock.Local{}
+	outbox.backlogFrom = outbox.findBacklogStart(now.Network)
+	holdSpread := outbox.computeHoldSpread(now.Network.Sub(outbox.backlogFrom))
+	outbox.heldUntil = max(outbox.heldUntil, now.Local.Add(time.Duration(share*float64(holdSpread))))
+	for _, waiting := range outbox.entries {
+		if waiting.isFinal() || !outbox.isAnonymous(waiting) {
+			continue
+		}
+		spread, tag := holdSpread, waiting.Receipt.Tag
+		// A flapping link must not prolong a deferral for ever.
+		if outbox.hasPassedHour(waiting) && outbox.canSend(waiting) && !outbox.isHeld(waiting) {
+			spread = outbox.getDeferralSpread(now.Network, waiting)
+		}
+		if spread > 0 { // It follows the other waits, which are too regular to hide a return.
+			from := max(now.Local, waiting.decideAt, waiting.deferredUntil)
+			waiting.heldUntil = max(waiting.heldUntil, from.Add(time.Duration(share*float64(spread))))
+		}
+		waiting.heldUntil = max(waiting.heldUntil, channelHolds[tag]) // A successor shows its predecessor's hour.
+		if channelHolds[tag] = waiting.heldUntil; outbox.isHeld(waiting) && waiting.phase == phaseSending {
+			waiting.phase = phaseWaiting
+		}
+	}
+}
+
+// findBacklogStart returns since when tips have accumulated at a node that resumes at now.
+func (outbox *Outbox) findBacklogStart(now clock.Network) clock.Network {
+	from := outbox.backdateIfHeld(cmp.Or(outbox.uptime.currentUntil, outbox.storedHeadTime, now))
 	for _, waiting := range outbox.entries {
 		if waiting.Renewal.IsUnsent { // It may have waited through an earlier outage too.
-			backlogFrom = min(backlogFrom, waiting.SubmittedAt)
+			from = min(from, waiting.SubmittedAt)
 		}
 	}
+	return from
+}
+
+// backdateIfHeld returns since when a tip that is submitted at now may have waited. As Record.SubmittedAt, that makes a restart hold it again.
+func (outbox *Outbox) backdateIfHeld(now clock.Network) clock.Network {
+	if outbox.tickedAt < outbox.heldUntil {
+		return min(now, outbox.backlogFrom)
+	}
+	return now
+}
+
+// computeHoldSpread returns J for a backlog of that duration, or 0 if the wait for a round hides as much.
+func (outbox *Outbox) computeHoldSpread(backlog time.Duration) time.Duration {
 	onlineCount := float64(outbox.Roster.GetAnonymitySetSize()) * (1 - roster.ColluderShare) * roster.OnlineHonestShare
-	spread := min(float64(max(now.Network.Sub(backlogFrom), 0))/(maxReturnPosterior*onlineCount), float64(maxDeferral))
-	if spread <= float64(roster.ToDuration(outbox.Roster.Parameters.RoundMs)) {
-		return
+	spread := time.Duration(min(float64(backlog)/(maxReturnPosterior*onlineCount), float64(maxDeferral)))
+	if !outbox.Roster.IsLarge() || spread <= roster.ToDuration(outbox.Roster.Parameters.RoundMs) {
+		return 0
 	}
-	delay := time.Duration(outbox.random.Float64() * spread)
-	outbox.heldUntil = max(outbox.heldUntil, now.Local.Add(delay))
-	for _, waiting := range outbox.entries {
-		// The next decision follows a start after a fixed time. A deferral is longer than any hold.
-		if !waiting.isFinal() && waiting.outageDeferredUntil <= now.Local {
-			waiting.heldUntil = max(waiting.heldUntil, max(now.Local, waiting.decideAt).Add(delay))
-		}
+	return spread
+}
+
+// getDeferralSpread leaves half of its remaining lifetime to the bursts of a message that cannot be renewed. The
+// deferral of another can outlast its last hour, because a lower limit would show when the node has returned.
+func (outbox *Outbox) getDeferralSpread(now clock.Network, waiting *entry) time.Duration {
+	spread := ComputeDeferralSpread(outbox.Roster)
+	if waiting.Message.IsRenewable() {
+		return spread
 	}
+	return min(spread, max(outbox.getExpiry(waiting.Message.Hour()).Sub(now)-expiryMargin, 0)/2)
+}
+
+// ComputeDeferralSpread returns the longest deferral after an outage.
+func ComputeDeferralSpread(members *roster.Roster) time.Duration {
+	if !members.IsLarge() {
+		return 0
+	}
+	hours := minReturnCount / (hourlyReturnShare * float64(members.GetAnonymitySetSize()))
+	return max(time.Duration(hours*float64(time.Hour)), maxDeferral)
 }
 
 // getSigningTime also dates a result of chain.Header.WithoutHistory, whose Time is the earliest possible.
 func getSigningTime(head *chain.Header) clock.Network { return max(head.Time, head.FloorTime) }
 
-// isHeld reports whether no burst of e may start yet.
+// isHeld reports whether e may be neither renewed nor sent yet.
 func (outbox *Outbox) isHeld(e *entry) bool {
 	return outbox.tickedAt < e.heldUntil && outbox.isAnonymous(e)
+}
+
+// isDeferred reports whether a message that needs a burst waits because of its passed hour or its many attempts.
+func (outbox *Outbox) isDeferred(e *entry) bool {
+	return e.phase != phaseReturned && (outbox.tickedAt < e.deferredUntil || outbox.isHeld(e) && outbox.hasPassedHour(e))
+}
+
+// HasDeferred reports whether a pending broadcast is deferred or held.
+func (outbox *Outbox) HasDeferred() bool {
+	return slices.ContainsFunc(outbox.entries, func(e *entry) bool { return outbox.isDeferred(e) || e.phase == phaseDue && outbox.isHeld(e) })
+}
+
+// checkDeferral returns a *BusyError if a successor in the channel could not be delivered yet.
+func (outbox *Outbox) checkDeferral(channel Channel) error {
+	for _, waiting := range outbox.entries {
+		if waiting.Receipt.Tag == channel.Tag && outbox.isDeferred(waiting) {
+			return &BusyError{Reason: DeferralReason, RetryAfter: max(waiting.deferredUntil, waiting.heldUntil).Sub(outbox.tickedAt)}
+		}
+	}
+	return nil
 }

@@ -1,12 +1,10 @@
 package outbox_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"treecast/internal/core/outbox"
-	"treecast/internal/testutil/knownbug"
 )
 
 // Among 1,000 members, an outage of 14 minutes gives holds of up to a minute.
@@ -69,11 +67,9 @@ func TestRestartDoesNotEndTheHoldOfANewBroadcast(t *testing.T) {
 		f.runUntil(outageRounds + 120)
 		sentCount += min(len(f.attemptRounds[waiting.ID()]), 1)
 	}
-	var violation error
 	if sentCount > trialCount/4 {
-		violation = fmt.Errorf("%d of %d broadcasts left within 2 minutes of the node's return", sentCount, trialCount)
+		t.Errorf("%d of %d broadcasts left within 2 minutes of the node's return", sentCount, trialCount)
 	}
-	knownbug.ExpectFailure(t, "short-outage-names-sender", violation)
 }
 
 func TestEpochWithoutHistoryCausesNoHold(t *testing.T) {

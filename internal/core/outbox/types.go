@@ -230,7 +230,7 @@ type Record struct {
 	Receipt Receipt
 	// Message is nil unless the broadcast is pending.
 	Message *message.Message
-	// SubmittedAt is 0 unless the broadcast is pending, and in the first file version.
+	// SubmittedAt is backdated during a hold. It is 0 unless the broadcast is pending, and in the first file version.
 	SubmittedAt clock.Network
 	// Search is zero unless the broadcast is pending.
 	Search Search
