@@ -53,6 +53,11 @@ func (inbox *Inbox) findUnoffered() chain.Range {
 	return inbox.migrated.Offered.FindMissing(0).Intersect(chain.Range{End: chain.Position(inbox.migrated.LogEnd)})
 }
 
+// IsOfferingUnimported reports whether more entries of the earlier release are about to be matched or pooled.
+func (inbox *Inbox) IsOfferingUnimported() bool {
+	return !inbox.findUnoffered().IsEmpty() && inbox.GetTokenMode(inbox.now) == chain.TokensOff
+}
+
 // offerUnimported pools the next entries that the import lacks. The earlier release may have accepted any number of them after the importer's upgrade.
 func (inbox *Inbox) offerUnimported() {
 	head, maxRate := inbox.Chain.Head(), int(inbox.Roster.Parameters.MaxBroadcastRate)

@@ -110,6 +110,12 @@ func (inbox *Inbox) IsPooled(id message.ID) bool {
 	return inbox.FindPooled(short) != nil || inbox.isDeclinedSpread(short)
 }
 
+// HasOtherHolder reports whether an outbound neighbor has offered a pooled message.
+func (inbox *Inbox) HasOtherHolder(id message.ID) bool {
+	entry := inbox.FindPooled(inbox.getShortID(id))
+	return entry != nil && entry.HolderBits != 0
+}
+
 // CountPooled returns the number of messages that await a verdict.
 func (inbox *Inbox) CountPooled() int { return len(inbox.pool.byShort) }
 

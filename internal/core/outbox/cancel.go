@@ -18,7 +18,7 @@ func (outbox *Outbox) CancelBroadcast(id message.ID) error {
 	switch {
 	case cancelled != nil && cancelled.Receipt.State == StateCancelled:
 		return nil
-	case cancelled == nil || cancelled.Receipt.State != StatePending || !cancelled.IsCancellable || !cancelled.Renewal.IsUnsent:
+	case cancelled == nil || !cancelled.isCertainlyUnsent():
 		return fmt.Errorf("%w: it may have left this node", ErrNotCancellable)
 	case slices.ContainsFunc(outbox.entries, func(e *entry) bool {
 		return !e.isFinal() && e.Receipt.Tag == cancelled.Receipt.Tag && e.Receipt.Sequence > cancelled.Receipt.Sequence
@@ -29,4 +29,10 @@ func (outbox *Outbox) CancelBroadcast(id message.ID) error {
 	cancelled.Receipt.Remaining = 0
 	outbox.finishBroadcast(cancelled, StateCancelled)
 	return nil
+}
+
+// isCertainlyUnsent needs phaseDue, which a resumed broadcast reaches only once neither the pool nor
+// the chain has it. A later state than the stored one may have sent it.
+func (e *entry) isCertainlyUnsent() bool {
+	return e.Receipt.State == StatePending && e.IsCancellable && e.Renewal.IsUnsent && e.phase == phaseDue && e.Search.Result == SearchOpen
 }

@@ -125,10 +125,12 @@ func (e *entry) getReportedState() State {
 }
 
 // getReportedReceipt returns the receipt as clients may see it.
-func (e *entry) getReportedReceipt() Receipt {
+func (outbox *Outbox) getReportedReceipt(e *entry) Receipt {
 	receipt := e.Receipt
 	receipt.State = e.getReportedState()
-	receipt.HasSpread = receipt.State == StatePending && (e.phase == phaseReturned || e.Receipt.State == StateAccepted)
+	// A public message enters this node's pool without leaving the node.
+	hasReturned := e.phase == phaseReturned && (!e.IsPublic || e.Search.Result == SearchListed || outbox.Inbox.HasOtherHolder(receipt.ID))
+	receipt.HasSpread = receipt.State == StatePending && (hasReturned || e.Receipt.State == StateAccepted)
 	return receipt
 }
 

@@ -196,3 +196,16 @@ func TestUnverifiedPositionsFailNoBroadcast(t *testing.T) {
 		f.assertState(sent[1], outbox.StatePending)
 	}
 }
+
+func TestFeedHasSpreadOnlyOnceANeighborHasIt(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitMany(inFeed, 1)[0]
+	f.receive(f.TakeReleases(f.getTime())[0])
+	f.runUntil(decisionRound)
+	for holderBits := range uint64(2) {
+		f.Inbox.ListEntries(0)[0].HolderBits = holderBits
+		if receipt, _ := f.GetReceipt(sent.ID()); receipt.HasSpread != (holderBits != 0) {
+			t.Errorf("with HolderBits %d, HasSpread is %t", holderBits, receipt.HasSpread)
+		}
+	}
+}

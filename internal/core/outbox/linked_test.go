@@ -44,9 +44,25 @@ func TestOnlyACleanStopKeepsABroadcastCancellable(t *testing.T) {
 		pending := f.submit("")
 		f.stored.IsFromCleanStop = isClean
 		f.restart()
+		f.round += decisionRound
+		f.Tick(f.getTime())
 		if err := f.CancelBroadcast(pending.ID()); (err == nil) != isClean {
 			t.Errorf("with IsFromCleanStop %t, cancelling gave %v", isClean, err)
 		}
+	}
+}
+
+func TestBroadcastThatALostStateHasSentIsNotCancellable(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.signCheckpoint(sent)
+	f.stored.IsFromCleanStop = true
+	f.restart()
+	for range 2 {
+		if err := f.CancelBroadcast(sent.ID()); !errors.Is(err, outbox.ErrNotCancellable) {
+			t.Fatalf("round %d: cancelling gave %v", f.round, err)
+		}
+		f.catchUp()
 	}
 }
 

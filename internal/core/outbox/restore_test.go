@@ -209,3 +209,30 @@ func TestLaterRosterExtendsNoExhaustedChannelOfTheFirstFileVersion(t *testing.T)
 	f.catchUp()
 	f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
 }
+
+func TestUpgradedChannelAwaitsTheEntriesThatTheImportLacks(t *testing.T) {
+	f := newFixture(t)
+	accepted := f.deliver(true)
+	old, config := f.stored, f.Config
+	old.Epoch, old.ScannedEnd, old.Channels[0].Listed, old.Records = 0, 0, outbox.ChannelListing{}, nil
+	f.resetNetwork()
+	f.stored, f.log = old, memorylog.New(2)
+	for range f.Roster.Parameters.MaxBroadcastRate { // These take 16 s to be offered.
+		f.log.AppendMessage(f.signForeignMessage(), f.getTime().Network)
+	}
+	f.log.AppendMessage(accepted, f.getTime().Network)
+	f.log.SetProgress(&inbox.Progress{LogEnd: f.log.End(), Migrated: inbox.Migrated{LogEnd: f.log.End()}}, true)
+	f.log.Sync()
+	config.Inbox = inbox.New(inbox.Config{Roster: f.Roster, Log: f.log, Counters: &counter.Set{}})
+	config.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	f.start(config)
+	for range 30 {
+		for _, entry := range f.Inbox.ListEntries(0) {
+			offered, _ := f.Inbox.ReadEntry(entry)
+			f.directory.pool = append(f.directory.pool, offered)
+		}
+		f.confirmSpread()
+		f.runUntil(f.round + 1)
+	}
+	f.assertContinuesAfter(accepted)
+}

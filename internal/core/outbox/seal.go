@@ -79,7 +79,7 @@ func (c receiptCipher) openReceipt(sealed SealedReceipt, current Receipt) (Recei
 // findSealedReceipt returns the receipt with this label and its broadcast's state.
 func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, current Receipt, exists bool) {
 	if index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.Sealed.Label == label }); index >= 0 {
-		return outbox.entries[index].Sealed, outbox.entries[index].getReportedReceipt(), true
+		return outbox.entries[index].Sealed, outbox.getReportedReceipt(outbox.entries[index]), true
 	}
 	if index := slices.IndexFunc(outbox.restoredSealed, func(s SealedReceipt) bool { return s.Label == label }); index >= 0 {
 		return outbox.restoredSealed[index], Receipt{State: StateAccepted}, true
