@@ -84,7 +84,7 @@ func (channel Channel) hasName(name string) bool {
 // yet. A submission without a channel name always gets a new one.
 func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 	if submission.Channel != "" {
-		channel, exists := findNamedChannel(outbox.channels, outbox.exhaustedNames, submission.Channel)
+		channel, exists := outbox.findNamedChannel(submission.Channel)
 		if err := outbox.checkChannel(submission, channel, exists); err != nil {
 			return Channel{}, outbox.confirmRefusal(submission, err)
 		}
@@ -103,14 +103,6 @@ func (outbox *Outbox) openChannel(submission Submission) (Channel, error) {
 	}
 	_, _ = outbox.Random.Read(channel.Key[:]) // Source.Read never fails
 	return channel, nil
-}
-
-// findNamedChannel returns the zero Channel, which is exhausted, for a name in exhaustedNames.
-func findNamedChannel(channels []Channel, exhaustedNames []NameDigest, name string) (found Channel, exists bool) {
-	if index := slices.IndexFunc(channels, func(channel Channel) bool { return channel.hasName(name) }); index >= 0 {
-		return channels[index], true
-	}
-	return Channel{}, findName(exhaustedNames, name) >= 0
 }
 
 // checkChannel returns why submission does not fit a result of findNamedChannel, or nil.
@@ -133,7 +125,7 @@ func (outbox *Outbox) checkChannel(submission Submission, channel Channel, exist
 
 // confirmRefusal returns a *BusyError in place of a refusal that a failed write would make false.
 func (outbox *Outbox) confirmRefusal(submission Submission, refusal error) error {
-	stored, exists := findNamedChannel(outbox.writer.storedChannels, outbox.writer.storedNames, submission.Channel)
+	stored, exists := outbox.writer.stored.findNamedChannel(submission.Channel)
 	if outbox.checkChannel(submission, stored, exists) == nil {
 		return &BusyError{Reason: "an earlier request for this channel is still being stored", RetryAfter: writeRetryDelay}
 	}
@@ -156,7 +148,7 @@ func (outbox *Outbox) saveChannel(channel Channel) {
 // stores it, and no failed write undoes it.
 func (outbox *Outbox) amendChannel(tag message.Tag, change func(*Channel)) {
 	w := &outbox.writer
-	for _, channels := range [][]Channel{outbox.channels, w.storedChannels, w.outstandingChannels} {
+	for _, channels := range [][]Channel{outbox.channels, w.stored.channels, w.outstanding.channels} {
 		if index := findTag(channels, tag); index >= 0 {
 			previous := channels[index]
 			change(&channels[index])
@@ -197,15 +189,10 @@ func (outbox *Outbox) listRecordedTags() map[message.Tag]bool {
 
 // listDurableChannels returns Snapshot.Channels. It follows eraseExhaustedChannels.
 func (outbox *Outbox) listDurableChannels() []Channel {
-	durable, recordedTags := slices.Clone(outbox.channels), outbox.listRecordedTags()
+	durable := slices.Clone(outbox.channels)
 	for index, channel := range durable {
-		switch {
-		case channel.hasKey():
-			durable[index].meter, durable[index].lastUptimeBits = nil, 0
-		case recordedTags[channel.Tag]:
+		if durable[index].meter, durable[index].lastUptimeBits = nil, 0; !channel.hasKey() {
 			durable[index] = Channel{NameDigest: channel.NameDigest, Tag: channel.Tag}
-		default:
-			durable[index] = Channel{NameDigest: channel.NameDigest}
 		}
 	}
 	return durable
@@ -215,13 +202,6 @@ func (outbox *Outbox) listDurableChannels() []Channel {
 // roster may be an earlier one, with a lower max_channel_length than the one in force.
 func (outbox *Outbox) isExhausted(channel Channel) bool {
 	return !outbox.canContinue(channel) && !outbox.isUnchecked(channel)
-}
-
-func (outbox *Outbox) findChannel(name string) int {
-	if name == "" {
-		return -1
-	}
-	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return channel.hasName(name) })
 }
 
 func findTag(channels []Channel, tag message.Tag) int {

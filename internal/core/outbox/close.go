@@ -45,7 +45,7 @@ type stagedClosure struct {
 // those that were exhausted before this process started, whose names are erased.
 func (outbox *Outbox) ListChannels() []ChannelSummary {
 	summaries := make([]ChannelSummary, 0, len(outbox.channels))
-	for _, channel := range outbox.writer.storedChannels {
+	for _, channel := range outbox.writer.stored.channels {
 		if channel.Name != "" {
 			summary := ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel)}
 			if summary.Remaining == 0 && !outbox.isExhausted(channel) {
@@ -92,7 +92,7 @@ func (outbox *Outbox) closeRecords(tag message.Tag, id ClosureID) (pendingCount 
 // repeatClosure gives repeated the result of the latest closure of its name that is not stored yet.
 // Without one, it returns ErrUnknownChannel.
 func (w *writer) repeatClosure(repeated stagedClosure) error {
-	for _, closures := range []*[]stagedClosure{&w.closures, &w.outstandingClosures} {
+	for _, closures := range []*[]stagedClosure{&w.closures, &w.outstanding.closures} {
 		for _, earlier := range slices.Backward(*closures) {
 			if earlier.name == repeated.name {
 				repeated.PendingCount = earlier.PendingCount

@@ -91,7 +91,9 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 	}
 	switch {
 	case now.Local < pending.deferredUntil || !outbox.canSend(pending):
-		pending.suspendBursts()
+		if pending.phase == phaseDue {
+			pending.phase = phaseWaiting
+		}
 	case outbox.conditions.IsBacklogged: // The message may be among those that the node has yet to download.
 	case outbox.awaitsImport(pending), outbox.mayBeForgotten(pending) && !outbox.Inbox.Chain.IsFresh(now.Local):
 	case pending.phase != phaseDropped:
@@ -122,13 +124,6 @@ func (outbox *Outbox) isVerdictOverdueAfterGap(now clock.Local, pending, predece
 func (outbox *Outbox) awaitsImport(pending *entry) bool {
 	followed := outbox.Inbox.Chain
 	return pending.burstCount == 0 && !pending.Renewal.IsUnsent && (followed.Epoch() == nil || followed.Head().Import.IsOpen)
-}
-
-// suspendBursts leaves the next burst to a later decision.
-func (e *entry) suspendBursts() {
-	if e.phase == phaseDue || e.phase == phaseSending {
-		e.phase = phaseWaiting
-	}
 }
 
 // observeReturn moves pending to phaseReturned or phaseDropped if the inbox or the chain shows that.

@@ -34,6 +34,29 @@ func findName(digests []NameDigest, name string) int {
 	return -1
 }
 
+// channelTable is what a write stores of the channels.
+type channelTable struct {
+	channels []Channel
+	// exhaustedNames is shared with snapshots, and so is never modified in place.
+	exhaustedNames []NameDigest
+}
+
+func (table channelTable) cloneTable() channelTable {
+	return channelTable{slices.Clone(table.channels), table.exhaustedNames}
+}
+
+func (table channelTable) findChannel(name string) int {
+	return slices.IndexFunc(table.channels, func(channel Channel) bool { return channel.hasName(name) })
+}
+
+// findNamedChannel returns the zero Channel, which is exhausted, for a name in exhaustedNames.
+func (table channelTable) findNamedChannel(name string) (found Channel, exists bool) {
+	if index := table.findChannel(name); index >= 0 {
+		return table.channels[index], true
+	}
+	return Channel{}, findName(table.exhaustedNames, name) >= 0
+}
+
 // getNameSalt returns the salt of a recent digest, so that findName stays cheap, or a new one.
 func (outbox *Outbox) getNameSalt() (salt [16]byte) {
 	for _, channel := range slices.Backward(outbox.channels) {

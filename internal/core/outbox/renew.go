@@ -116,7 +116,7 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 			return
 		}
 		if waiting.Message, waiting.withToken, waiting.hasTokenBurst = renewed, nil, false; waiting.phase == phaseSending {
-			waiting.suspendBursts()
+			waiting.phase = phaseWaiting
 		}
 		if waiting.Renewal.IsUnsent {
 			waiting.SubmittedAt, waiting.Renewal.FirstHour = now, hour

@@ -22,21 +22,23 @@ const (
 type writer struct {
 	isDirty     bool
 	retryAt     clock.Local
-	outstanding *Snapshot
+	outstanding write
 	// takenAt and scannedEnd are those of the latest write.
 	takenAt    clock.Local
 	scannedEnd chain.Position
-	// A failed write returns the channels to storedChannels. A successful one replaces
-	// those with outstandingChannels.
-	storedChannels, outstandingChannels []Channel
-	// storedNames and outstandingNames do the same for Outbox.exhaustedNames.
-	storedNames, outstandingNames []NameDigest
-	// The changes in the outstanding write are reported once they are stored.
-	outstandingFinal   []*entry
-	outstandingStoring []*entry
-	// closures await the next write, and outstandingClosures are in the outstanding one.
-	closures, outstandingClosures []stagedClosure
-	lastClosureID                 ClosureID
+	// stored is what a failed write returns the channels to.
+	stored channelTable
+	// closures await the next write.
+	closures      []stagedClosure
+	lastClosureID ClosureID
+}
+
+// write is a snapshot, with the changes that are reported once it is stored. It is zero if none is outstanding.
+type write struct {
+	snapshot *Snapshot
+	channelTable
+	storing, final []*entry
+	closures       []stagedClosure
 }
 
 // RequestWrite makes a write due, even during writeRetryDelay.
@@ -56,29 +58,28 @@ func (outbox *Outbox) requestPeriodicWrite(now clock.Local) {
 // TakeWrite returns the snapshot to store, or nil if none is due. Call it after every event.
 func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	w := &outbox.writer
-	if !w.isDirty || w.outstanding != nil || now < w.retryAt && !slices.ContainsFunc(outbox.entries, (*entry).isStoring) {
+	if !w.isDirty || w.outstanding.snapshot != nil || now < w.retryAt && !slices.ContainsFunc(outbox.entries, (*entry).isStoring) {
 		return nil
 	}
 	outbox.eraseExhaustedChannels()
-	w.outstandingChannels, w.outstandingNames = slices.Clone(outbox.channels), outbox.exhaustedNames
-	w.outstandingClosures, w.closures = w.closures, nil
 	w.takenAt, w.scannedEnd = now, outbox.scanner.channelsScannedEnd
-	w.outstanding = &Snapshot{
+	snapshot := &Snapshot{
 		Channels: outbox.listDurableChannels(), Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed, ExhaustedNames: outbox.exhaustedNames,
 		Outages: outbox.selectDurableOutages(outbox.uptime.outages), ShortOutages: outbox.selectDurableOutages(outbox.uptime.shortOutages),
 	}
 	if !outbox.isIdle() { // Otherwise these would show when the last broadcast was accepted.
-		w.outstanding.CurrentUntil, w.outstanding.Epoch, w.outstanding.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, w.scannedEnd
+		snapshot.CurrentUntil, snapshot.Epoch, snapshot.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, w.scannedEnd
 	}
+	w.outstanding, w.closures = write{snapshot: snapshot, channelTable: outbox.cloneTable(), closures: w.closures}, nil
 	for _, included := range outbox.entries {
 		if included.isStoring() {
-			w.outstandingStoring = append(w.outstandingStoring, included)
+			w.outstanding.storing = append(w.outstanding.storing, included)
 		} else if included.isOutcomeUnstored {
-			w.outstandingFinal = append(w.outstandingFinal, included)
+			w.outstanding.final = append(w.outstanding.final, included)
 		}
 	}
 	w.isDirty = false
-	return w.outstanding
+	return snapshot
 }
 
 // listDurableRecords returns Snapshot.Records.
@@ -109,23 +110,23 @@ func (outbox *Outbox) listDurableRecords() []Record {
 // and every closure that is not durable is undone.
 func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	w := &outbox.writer
-	if w.outstanding == nil {
+	if w.outstanding.snapshot == nil {
 		return
 	}
 	if isStored {
-		w.storedChannels, w.storedNames = w.outstandingChannels, w.outstandingNames
-		outbox.confirmRenewals(w.outstanding)
-		for _, stored := range w.outstandingStoring {
+		w.stored = w.outstanding.channelTable
+		outbox.confirmRenewals(w.outstanding.snapshot)
+		for _, stored := range w.outstanding.storing {
 			stored.Receipt.State = StatePending
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
-		for _, stored := range w.outstandingFinal {
+		for _, stored := range w.outstanding.final {
 			stored.isOutcomeUnstored, stored.beforeAcceptance = false, nil
 			stored.forgetAt = now.Add(getReceiptLifetime(stored.Receipt.State))
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
 	} else {
-		outbox.channels, outbox.exhaustedNames = slices.Clone(w.storedChannels), w.storedNames
+		outbox.channelTable = w.stored.cloneTable()
 		outbox.deleteEntries(func(candidate *entry) bool {
 			if !candidate.isStoring() {
 				return false
@@ -135,17 +136,16 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			return true
 		})
 		// A write without new records may use the disk's reserve, so refusals must not postpone it.
-		if w.isDirty = true; len(w.outstandingStoring) == 0 {
+		if w.isDirty = true; len(w.outstanding.storing) == 0 {
 			w.retryAt = now.Add(writeRetryDelay)
 			outbox.undoAcceptances()
 		}
-		w.outstandingClosures, w.closures = append(w.outstandingClosures, w.closures...), nil
+		w.outstanding.closures, w.closures = append(w.outstanding.closures, w.closures...), nil
 	}
-	for _, closure := range w.outstandingClosures {
+	for _, closure := range w.outstanding.closures {
 		outbox.endClosure(closure, isStored)
 	}
-	w.outstanding, w.outstandingStoring, w.outstandingFinal, w.outstandingClosures = nil, nil, nil, nil
-	w.outstandingChannels = nil
+	w.outstanding = write{}
 }
 
 // listPendingTags returns the tags of the broadcasts that are not final.
