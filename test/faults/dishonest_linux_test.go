@@ -276,7 +276,7 @@ const (
 )
 
 func withholdFiveTips(withhold withholder) func(*Network, Group) {
-	return func(_ *Network, nodes Group) {
+	return func(network *Network, nodes Group) {
 		member, targets := replaceWithScripts(nodes[23:])[0], nodes[2:8]
 		for range 5 {
 			var hasEnded atomic.Bool
@@ -296,6 +296,7 @@ func withholdFiveTips(withhold withholder) func(*Network, Group) {
 			hasEnded.Store(true)
 			time.Sleep(3 * second) // The penalty of the member's links ends.
 		}
+		checkWithholding(network, member)
 	}
 }
 
@@ -328,7 +329,7 @@ func reconnectRepeatedly(member *Member, link *scripted.Link, tip *message.Messa
 	return offer
 }
 
-func withdrawInTurn(_ *Network, nodes Group) {
+func withdrawInTurn(network *Network, nodes Group) {
 	members, targets := replaceWithScripts(nodes[36:]), nodes[2:8]
 	for range 3 {
 		// Each delay is below the request timeout that the earlier ones cause, and the last raises that to its maximum of 5 s.
@@ -349,6 +350,12 @@ func withdrawInTurn(_ *Network, nodes Group) {
 		})
 		time.Sleep(8 * second)
 	}
+	checkWithholding(network, members[0])
+}
+
+func checkWithholding(network *Network, member *Member) {
+	network.Logf("the scripted member has withheld %d requested tips", member.WithheldCount.Load())
+	network.Check(member.WithheldCount.Load() > 0, "no relay has requested a tip from the scripted member")
 }
 
 // offerInTurn lets members[0] offer tip now, and each further member when the previous one withdraws.

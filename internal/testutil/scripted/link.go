@@ -84,6 +84,9 @@ func (link *Link) handleFrame(frame *wire.Frame) {
 		if pending.offer.GetReplyTime != nil {
 			pending.replyAt = pending.offer.GetReplyTime()
 		}
+		if pending.offer.Withdraw != nil || pending.replyAt == clock.Never {
+			link.member.WithheldCount.Add(1)
+		}
 		link.requests = append(link.requests, pending)
 	}
 	link.answerRequests()

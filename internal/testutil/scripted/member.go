@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/core/node"
@@ -35,6 +36,8 @@ type Member struct {
 	EditHello func(link *Link, frame *wire.Frame)
 	// EditActions, if not nil, may change the actions of the product's core.
 	EditActions func(actions *node.Actions)
+	// WithheldCount counts the requests for an offer that is withdrawn or never supplied. Any goroutine may read it.
+	WithheldCount atomic.Int64
 
 	nextTickAt clock.Local
 	dialedAt   map[roster.Index]clock.Local
@@ -67,12 +70,12 @@ func (member *Member) CallAt(dueAt clock.Local, callback func()) {
 	member.timers = append(member.timers, timer{dueAt, callback})
 }
 
-// Repeat runs callback now, and then once per interval while it returns true. A stall causes no burst of calls.
+// Repeat runs callback now, and then once per interval while it returns true. It makes up for at most a second of a stall.
 func (member *Member) Repeat(interval time.Duration, callback func() bool) {
 	dueAt := member.Now
 	var runStep func()
 	runStep = func() {
-		if dueAt = max(dueAt.Add(interval), member.Now); callback() {
+		if dueAt = max(dueAt.Add(interval), member.Now.Add(-time.Second)); callback() {
 			member.CallAt(dueAt, runStep)
 		}
 	}
