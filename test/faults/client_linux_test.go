@@ -81,13 +81,14 @@ func TestNewestTipIsListedFirst(t *testing.T) {
 			const liveAge = 35 * second // This exceeds the 30 s for which a tip counts as live.
 			senders, desk := nodes[:7], nodes[7]
 			desk.Stop()
-			senders.ForEach(func(sender *Node) { sender.BroadcastMany(620, feed) })
+			senders.ForEach(func(sender *Node) { sender.BroadcastMany(620, largeFeed) })
 			time.Sleep(liveAge)
 			senders.ForEach(func(sender *Node) { sender.BroadcastMany(12, selectChannel(feed, 1)) })
-			desk.LimitBandwidth(1000, unlimitedKbits, 30_000) // The catch-up then outlasts the next step.
+			desk.LimitBandwidth(1000, unlimitedKbits, 30_000) // The catch-up then outlasts the next steps.
 			desk.Launch()
 			desk.WaitForAPI()
 			network.WaitUntil(minute, "the catch-up has begun", func() bool { return len(desk.ReadMessages()) >= 50 })
+			desk.WaitForTips(deliveryTimeout, senders[2].Store(selectChannel(feed, 2))) // This tip arrives live.
 			network.Check(desk.GetStatus().IsCatchingUp, "the catch-up has ended before the suspension")
 			desk.Pause()
 			network.RemoveBandwidthLimits()
@@ -95,8 +96,9 @@ func TestNewestTipIsListedFirst(t *testing.T) {
 			newest := senders[1].Broadcast(single)
 			time.Sleep(liveAge)
 			desk.Resume()
-			index := slices.IndexFunc(listInboxRows(desk), func(entry client.Entry) bool { return entry.ID == newest.GetReceipt().ID })
-			network.Check(index == 0, "the newest tip has the row index %d; expected 0", index)
+			rows, messages := listInboxRows(desk), desk.ReadMessages()
+			isNewest := func(entry client.Entry) bool { return entry.ID == newest.GetReceipt().ID }
+			network.Check(isNewest(rows[0]), "the first row is not the newest tip, which has the index %d among %d in the log", slices.IndexFunc(messages, isNewest), len(messages))
 		}},
 		{Name: "SuspensionsUnderTraffic", Spec: Spec{Relays: 12}, IsLong: true, Run: func(network *Network, nodes Group) {
 			for range 4 {

@@ -22,6 +22,7 @@ func TestPromisesHoldThroughAFaultyUpgrade(t *testing.T) {
 	networktest.RunScenarios(t, []Scenario{
 		{Name: "NineRelaysJoinBeforeTheOthersUpgrade", Spec: Spec{Relays: 4, HasOperator: true, Release: firstRelease}, IsLong: true,
 			Run: func(network *Network, nodes Group) {
+				time.Sleep(completionDelay)
 				network.Program = networktest.PresentProgram
 				network.Operator.Upgrade()
 				network.GetHealth()
