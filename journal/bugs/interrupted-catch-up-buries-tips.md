@@ -9,6 +9,9 @@ of 55 s, the page listed the newest tip below 84 older ones.
 
 **Failed attempt.** Requiring a majority and an outbound link at all times. The first bug returned, because a starting node gets the recent tips before it has either.
 
+**Return with checkpoints.** A late or skipped head now starts a catch-up. But the store merged it with one that was still running, and it began at the last timely head, before the tips
+that had arrived live since. The script looked only for its old symptom and passed; its port failed in 3 of 7 runs. A catch-up now starts after the last delivery under a timely head, and the store keeps it apart.
+
 **Test.** `TestOutageDuringACatchUpStartsAnother`, and `TestNewestTipIsListedFirst/SuspensionDuringACatchUp`.
 
 **Cost.** The rest of the first history is then listed above the live tips from before the outage, in the order of delivery.

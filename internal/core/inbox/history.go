@@ -20,7 +20,7 @@ const (
 type historyOrder struct {
 	// end is the first position that the node has followed without a break.
 	end chain.Position
-	// catchUpStart is the log's end before that break, and liveLogEnd its end at the latest timely head.
+	// catchUpStart is the log's end before that break, and liveLogEnd its end at the latest head or delivery with a timely head.
 	catchUpStart, liveLogEnd Position
 	// tailDueAt is zero until a message of the tail has had to wait.
 	tailDueAt clock.Local
@@ -31,7 +31,7 @@ func (history *historyOrder) contains(position chain.Position) bool { return pos
 // recordHead extends the history over the positions that a new head has skipped, and over its own if it is late.
 func (inbox *Inbox) recordHead(head *chain.Checkpoint, previousEnd chain.Position) {
 	history, liveFirst := &inbox.history, head.Listed.First
-	isLate := inbox.now.Network.Sub(head.Time) > follower.StaleTimeout
+	isLate := inbox.isLate(head.Time)
 	if isLate {
 		liveFirst = head.Listed.End
 	}
@@ -44,6 +44,10 @@ func (inbox *Inbox) recordHead(head *chain.Checkpoint, previousEnd chain.Positio
 	if !isLate {
 		history.liveLogEnd = inbox.Log.End()
 	}
+}
+
+func (inbox *Inbox) isLate(headTime clock.Network) bool {
+	return inbox.now.Network.Sub(headTime) > follower.StaleTimeout
 }
 
 // IsFetchingHistory reports whether the node lacks messages that were listed while it was away.

@@ -239,6 +239,9 @@ func (inbox *Inbox) deliver(entry *Entry) {
 	if entry.body.Form() == message.FormRenewed {
 		inbox.Log.MarkRenewed(inbox.GetKey(entry.Fingerprint).Short)
 	}
+	if !inbox.isLate(inbox.Chain.Head().Time) {
+		inbox.history.liveLogEnd = entry.position + 1
+	}
 	entry.body = nil
 	inbox.Counters.Increment(counter.MessageDelivered)
 }

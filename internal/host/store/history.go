@@ -50,12 +50,15 @@ func (log *diskLog) recordHistoryLocked(entry logEntry) {
 	}
 	added := historyRange{table.catchUpStart, position, position + 1}
 	if count := len(table.ranges); count > 0 && added.CatchUpStart < table.ranges[count-1].End {
-		last := &table.ranges[count-1]
-		if last.End == position {
+		switch last := &table.ranges[count-1]; {
+		case added.CatchUpStart > last.CatchUpStart: // An outage has interrupted the last catch-up.
+			added.CatchUpStart = last.End
+		case last.End == position:
 			last.End++
 			return
+		default:
+			added.CatchUpStart = last.CatchUpStart
 		}
-		added.CatchUpStart = last.CatchUpStart
 	}
 	if len(table.ranges) < maxHistoryRangeCount {
 		table.ranges = append(table.ranges, added)

@@ -75,3 +75,17 @@ func TestReorderedSearchVisitsEachEntryOnceAndHistoryLast(t *testing.T) {
 		})
 	})
 }
+
+func TestOutageDuringACatchUpStartsAnother(t *testing.T) {
+	store := openStore(t, testDirectory, Options{files: newMemoryFileSystem()})
+	defer func() { _ = store.Close() }()
+	store.log.AppendMessage(newMessage(0, 1, 300), 1) // live
+	for _, catchUpStart := range []inbox.Position{0, 0, 2, 2} {
+		appended := newMessage(int(store.log.End()), 1, 300)
+		store.log.MarkHistory(appended.Fingerprint(), catchUpStart)
+		store.log.AppendMessage(appended, 1)
+	}
+	if ranges, expected := store.log.listHistory(5), []historyRange{{0, 1, 3}, {3, 3, 5}}; !slices.Equal(ranges, expected) {
+		t.Errorf("the ranges are %v; expected %v", ranges, expected)
+	}
+}
