@@ -66,7 +66,7 @@ groups:
         annotations:
           summary: The operator's service is down or cut off. Tips need more attempts, and desks cannot join.
       - alert: TreecastDirectoryKeyInUse
-        expr: treecast_operator_warning{code=~"directory_conflict|duplicate_desk"} == 1
+        expr: treecast_operator_warning{code="duplicate_desk"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -74,7 +74,7 @@ groups:
       # This rule covers every other warning, also those of later releases. It exempts the codes that
       # have a rule above, and network_too_small, which only more members can end.
       - alert: TreecastWarning
-        expr: treecast_operator_warning{code!~"fault_bound_exceeded|fault_bound_near|canary_failed|network_overloaded|roster_unknown|publication_blocked|directory_conflict|duplicate_desk|no_checkpoints|checkpoint_conflict|directory_quorum_at_risk|network_too_small"} == 1
+        expr: treecast_operator_warning{code!~"fault_bound_exceeded|fault_bound_near|canary_failed|network_overloaded|roster_unknown|publication_blocked|duplicate_desk|no_checkpoints|checkpoint_conflict|directory_quorum_at_risk|network_too_small"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

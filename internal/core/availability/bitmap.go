@@ -1,6 +1,6 @@
 // Package availability lets senders avoid relays that are offline or drop cells.
 // The directory that the chain names as the monitor measures the relays (package monitor) and signs a
-// bitmap of those to leave out, which spreads by gossip.
+// bitmap of those to leave out. Another directory countersigns it, and it spreads by gossip.
 //
 // The bitmap only steers a sender's own sampling. Relays check cells against the
 // schedule alone, so nodes with different bitmaps, or none, still work together.
@@ -9,36 +9,53 @@ package availability
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/codec"
 	"treecast/internal/format/roster"
 )
 
-// FormatVersion is the version of the bitmap encoding:
+// FormatVersion is the version of the bitmap encoding. Its content ranks a bitmap, in the order of bytes.Compare.
 //
-//	version(1) rank(28) hop success(1) quiet flag(1) excluded count(4) Credential, one bit per member, lowest bit first signature(64)
+//	findings: version(1) epoch(8) serial(8) signer(4) hop success(1) quiet flag(1) audit level(1) excluded count(4), one bit per member, lowest bit first
+//	content:  findings, countersigned audit level(1)
+//	bitmap:   content, signature of findings(64) countersigner(4) signature of content(64)
 const FormatVersion = 3
 
 const (
-	hopSuccessOffset    = 1 + rankSize
+	serialOffset        = 1 + 8
+	signerOffset        = serialOffset + 8
+	hopSuccessOffset    = signerOffset + 4
 	quietOffset         = hopSuccessOffset + 1
-	excludedCountOffset = quietOffset + 1
-	credentialOffset    = excludedCountOffset + 4
+	auditLevelOffset    = quietOffset + 1
+	excludedCountOffset = auditLevelOffset + 1
+	prefixSize          = excludedCountOffset + 4
+	signaturesSize      = 2*ed25519.SignatureSize + 4
 )
 
-var prefixSize = credentialOffset + credentialSize
+// AuditLevel is the least share of the colluders that a bitmap leaves out, in units of AuditLevelShare. It is
+// coarse because a bitmap spreads again for each countersigner that confirms a higher one.
+type AuditLevel uint8
+
+// MaxAuditLevel makes up for leaving out 42% of the relays.
+const (
+	MaxAuditLevel   AuditLevel = 3
+	AuditLevelShare            = 0.125
+)
 
 // Bitmap is a verified list of absent relays. It is immutable.
 type Bitmap struct{ encoded []byte }
 
 // Findings are the contents of a Bitmap.
 type Findings struct {
-	Credential Credential
-	IssuedAt   clock.Network
+	Epoch    chain.EpochID
+	Signer   roster.Index
+	IssuedAt clock.Network
 	// Absent lists the relays to leave out. ExcludedCount of them are online but failed
 	// path probes.
 	Absent        []roster.Index
@@ -46,44 +63,30 @@ type Findings struct {
 	// HopSuccess is that of the path probes, in the scale of wire.Status.
 	HopSuccess uint8
 	// IsQuiet: the network carries so few broadcasts that it skips rounds.
-	IsQuiet bool
+	IsQuiet    bool
+	AuditLevel AuditLevel
 }
 
-// SignBitmap returns the bitmap of findings.
-func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Findings) *Bitmap {
-	signedRank := findings.Credential.buildRank(getSecond(findings.IssuedAt))
-	encoded := append(append([]byte{FormatVersion}, signedRank[:]...), findings.HopSuccess, 0)
-	if findings.IsQuiet {
-		encoded[quietOffset] = 1
-	}
-	encoded = binary.BigEndian.AppendUint32(encoded, uint32(findings.ExcludedCount))
-	encoded, _ = binary.Append(encoded, binary.BigEndian, &findings.Credential) // Its size is fixed.
-	encoded = append(encoded, make([]byte, (members.MemberCount()+7)/8)...)
+func (findings *Findings) buildAbsence(members *roster.Roster) schedule.Absence {
+	absence := make(schedule.Absence, (members.MemberCount()+7)/8)
 	for _, relay := range findings.Absent {
-		encoded[prefixSize+int(relay/8)] |= 1 << (relay % 8)
+		absence[relay/8] |= 1 << (relay % 8)
 	}
-	return &Bitmap{append(encoded, ed25519.Sign(key, buildSignedInput(members, buildClaim(encoded)))...)}
+	return absence
 }
 
-// VerifyBitmap checks that a monitor has signed bitmap.
-func (tracker *Tracker) VerifyBitmap(bitmap *Bitmap) error {
-	var credential Credential
-	_, _ = binary.Decode(bitmap.encoded[credentialOffset:], binary.BigEndian, &credential) // ParseUnverified has checked the size.
-	if credential.buildRank(bitmap.Serial()) != bitmap.getRank() {
-		return errors.New("the availability bitmap's epoch, height or signer differs from its checkpoint's")
-	}
-	if !tracker.isDirectory(bitmap.Signer()) {
-		return errUnknownDirectory
-	}
-	if err := credential.verify(tracker.Roster.NetworkID(), tracker.Epoch); err != nil {
-		return err
-	}
-	return tracker.verifyCertificate(new(bitmap.buildCertificate()))
+// SignBitmap returns the bitmap of findings with both signatures by key. That is a proposal, unless the epoch has one directory.
+func SignBitmap(members *roster.Roster, key ed25519.PrivateKey, findings Findings) *Bitmap {
+	encoded := codec.Append([]byte{FormatVersion}, uint64(findings.Epoch), getSecond(findings.IssuedAt), uint32(findings.Signer),
+		findings.HopSuccess, findings.IsQuiet, uint8(findings.AuditLevel), uint32(findings.ExcludedCount), []byte(findings.buildAbsence(members)))
+	signature := ed25519.Sign(key, buildSignedInput(monitorContext, members, encoded))
+	signed := Bitmap{slices.Concat(encoded, []byte{0}, signature, make([]byte, signaturesSize-len(signature)))}
+	return signed.Countersign(members, findings.Signer, key, findings.AuditLevel)
 }
 
 // ParseUnverified checks no signature. The Bitmap refers to encoded, which must not change afterwards.
 func ParseUnverified(encoded []byte) (*Bitmap, error) {
-	if len(encoded) < prefixSize+ed25519.SignatureSize || encoded[0] != FormatVersion {
+	if len(encoded) <= prefixSize+signaturesSize || encoded[0] != FormatVersion {
 		return nil, fmt.Errorf("%d bytes are not an availability bitmap of format version %d", len(encoded), FormatVersion)
 	}
 	return &Bitmap{encoded}, nil
@@ -91,13 +94,47 @@ func ParseUnverified(encoded []byte) (*Bitmap, error) {
 
 // Serial returns the second of network time in which the bitmap was issued.
 func (bitmap *Bitmap) Serial() uint64 {
-	return binary.BigEndian.Uint64(bitmap.encoded[1+rankSerialOffset:])
+	return binary.BigEndian.Uint64(bitmap.encoded[serialOffset:])
 }
 
 // Signer returns the monitor that issued the bitmap.
-func (bitmap *Bitmap) Signer() roster.Index { return bitmap.getRank().getSigner() }
+func (bitmap *Bitmap) Signer() roster.Index {
+	return roster.Index(binary.BigEndian.Uint32(bitmap.encoded[signerOffset:]))
+}
 
-func (bitmap *Bitmap) getRank() rank { return rank(bitmap.encoded[1:]) }
+func (bitmap *Bitmap) getEpoch() chain.EpochID {
+	return chain.EpochID(binary.BigEndian.Uint64(bitmap.encoded[1:]))
+}
+
+func (bitmap *Bitmap) getContent() []byte { return bitmap.encoded[:len(bitmap.encoded)-signaturesSize] }
+
+func (bitmap *Bitmap) getFindings() []byte { return bitmap.encoded[:len(bitmap.getContent())-1] }
+
+func (bitmap *Bitmap) getMonitorSignature() []byte {
+	return bitmap.encoded[len(bitmap.getContent()):][:ed25519.SignatureSize]
+}
+
+func (bitmap *Bitmap) getCountersigner() roster.Index {
+	return roster.Index(binary.BigEndian.Uint32(bitmap.encoded[len(bitmap.getContent())+ed25519.SignatureSize:]))
+}
+
+func (bitmap *Bitmap) getCountersignature() []byte {
+	return bitmap.encoded[len(bitmap.encoded)-ed25519.SignatureSize:]
+}
+
+// AuditLevel returns the level that both signers have found, or 0 if bitmap is nil.
+func (bitmap *Bitmap) AuditLevel() AuditLevel {
+	if bitmap == nil {
+		return 0
+	}
+	return AuditLevel(bitmap.encoded[len(bitmap.getFindings())])
+}
+
+// CreditAudit takes the share of the relays that senders sample under bitmap, which may be nil. It returns the
+// share at which colluders would be as large a part of the pools if only honest relays were left out.
+func (bitmap *Bitmap) CreditAudit(eligibleShare float64) float64 {
+	return min(eligibleShare/(1-float64(bitmap.AuditLevel())*AuditLevelShare), 1)
+}
 
 // GetActivation returns the time from which senders use the bitmap.
 func (bitmap *Bitmap) GetActivation() clock.Network {
@@ -126,5 +163,5 @@ func (bitmap *Bitmap) Absence() schedule.Absence {
 	if bitmap == nil {
 		return nil
 	}
-	return bitmap.encoded[prefixSize : len(bitmap.encoded)-ed25519.SignatureSize]
+	return bitmap.getFindings()[prefixSize:]
 }

@@ -27,12 +27,14 @@ func newTerm(network rostertest.Network) chaintest.Term {
 	return chaintest.NewTerm(network.Operator, nil, 0, 1, 2, 3)
 }
 
-// signFindings signs with the key of signer. The default credential is that of member 0.
-func signFindings(network rostertest.Network, signer roster.Index, findings availability.Findings) *availability.Bitmap {
-	if findings.Credential.Header.Epoch == 0 {
-		findings.Credential = availability.NewCredential(newTerm(network).ElectMonitor(1, 0))
-	}
-	return availability.SignBitmap(network.Roster, network.Keys[signer].Identity, findings)
+func signProposal(network rostertest.Network, keyOwner roster.Index, findings availability.Findings) *availability.Bitmap {
+	findings.Epoch = max(findings.Epoch, 1)
+	return availability.SignBitmap(network.Roster, network.Keys[keyOwner].Identity, findings)
+}
+
+// signFindings lets member 3 countersign.
+func signFindings(network rostertest.Network, keyOwner roster.Index, findings availability.Findings) *availability.Bitmap {
+	return signProposal(network, keyOwner, findings).Countersign(network.Roster, 3, network.Keys[3].Identity, 0)
 }
 
 func parseBitmap(network rostertest.Network, encoded []byte) (*availability.Bitmap, error) {
@@ -41,10 +43,6 @@ func parseBitmap(network rostertest.Network, encoded []byte) (*availability.Bitm
 		return nil, err
 	}
 	return bitmap, newTracker(network).VerifyBitmap(bitmap)
-}
-
-func hasConflict(tracker *availability.Tracker) bool {
-	return len(tracker.ListConflictingSigners()) > 0
 }
 
 // at returns a second of network time.

@@ -2,7 +2,6 @@ package availability
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -11,9 +10,9 @@ import (
 // deltaMarker takes the place of the version in the difference between a bitmap and the
 // previous one of its Stream, if both have one size:
 //
-//	marker(1) signature(64) { count of unchanged bytes(varint) new byte(1) }
+//	marker(1) signatures and countersigner(132) { count of unchanged bytes(varint) new byte(1) }
 //
-// The signature is checked on the bitmap that results.
+// The signatures are checked on the bitmap that results.
 const deltaMarker = 0
 
 // delta leads from base to result. Most links of a node carry the same one.
@@ -31,7 +30,7 @@ func (tracker *Tracker) encodeDelta(base, result []byte) []byte {
 	if len(base) != len(result) {
 		return result
 	}
-	signedSize, next := len(result)-ed25519.SignatureSize, 0
+	signedSize, next := len(result)-signaturesSize, 0
 	encoded := append([]byte{deltaMarker}, result[signedSize:]...)
 	for offset, value := range result[:signedSize] {
 		if value != base[offset] {
@@ -53,12 +52,12 @@ func (tracker *Tracker) expandDelta(base, encoded []byte) ([]byte, error) {
 	if last := tracker.lastDelta; isSameSlice(last.base, base) && bytes.Equal(last.encoded, encoded) {
 		return last.result, nil
 	}
-	if len(base) == 0 || len(encoded) <= ed25519.SignatureSize {
+	if len(base) == 0 || len(encoded) <= signaturesSize {
 		return nil, errors.New("availability delta has no base or no signature")
 	}
-	signedSize := len(base) - ed25519.SignatureSize
-	expanded := slices.Concat(base[:signedSize], encoded[1:1+ed25519.SignatureSize])
-	for changes, remaining := encoded[1+ed25519.SignatureSize:], expanded[:signedSize]; len(changes) > 0; {
+	signedSize := len(base) - signaturesSize
+	expanded := slices.Concat(base[:signedSize], encoded[1:1+signaturesSize])
+	for changes, remaining := encoded[1+signaturesSize:], expanded[:signedSize]; len(changes) > 0; {
 		unchangedCount, size := binary.Uvarint(changes)
 		if size <= 0 || size == len(changes) || unchangedCount >= uint64(len(remaining)) {
 			return nil, errors.New("availability delta is truncated or exceeds its base")

@@ -28,6 +28,9 @@ func GetReportDelay(members *roster.Roster) time.Duration {
 // SetPortClosed sets wire.Heartbeat.IsPortClosed.
 func (tracker *Tracker) SetPortClosed(isClosed bool) { tracker.heartbeat.IsPortClosed = isClosed }
 
+// IsPortClosed returns the value of SetPortClosed.
+func (tracker *Tracker) IsPortClosed() bool { return tracker.heartbeat.IsPortClosed }
+
 // AddReport sends report within GetReportDelay.
 func (tracker *Tracker) AddReport(now clock.Local, report wire.DutyReport) {
 	tracker.heartbeat.Reports = append(tracker.heartbeat.Reports, report)

@@ -22,7 +22,7 @@ func TestOnlyTheOperatorsNodeMayExceedTheFaultBound(t *testing.T) {
 			absent = append(absent, 10+index)
 		}
 		tracker := newTracker(network)
-		installBitmap(t, at(10), signAsMonitor(network, test.signer, 1, 10, absent...), tracker)
+		installBitmap(t, at(10), signAsMonitor(network, test.signer, 10, absent...), tracker)
 		if isUsed := tracker.DrawAbsence(at(14), nil) != nil; isUsed != test.isUsed {
 			t.Errorf("%+v: senders use the list: %t", test, isUsed)
 		}

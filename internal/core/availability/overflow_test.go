@@ -6,7 +6,7 @@ import (
 )
 
 func TestExcludedCountIsPositiveWith32BitIntegers(t *testing.T) {
-	bitmap := Bitmap{encoded: bytes.Repeat([]byte{0xff}, credentialOffset)}
+	bitmap := Bitmap{encoded: bytes.Repeat([]byte{0xff}, prefixSize)}
 	if count := bitmap.ExcludedCount(); count <= 0 {
 		t.Errorf("the largest count is read as %d", count)
 	}

@@ -1,12 +1,10 @@
 package availability
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
 
-	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 )
 
@@ -18,51 +16,46 @@ const rejectionPause = time.Second
 // keeps, once and at once. So whatever one honest node uses, all get a moment later, and
 // no neighbor can delay that by withholding.
 type Stream struct {
+	// IsBetweenDirectories: the link also carries the monitor's proposals.
+	IsBetweenDirectories bool
+	sentProposal         *Bitmap
 	// sent and received are the bases of the next deltas. received may be unverified.
 	sent, received []byte
-	// The bitmaps up to sentNumber, and those before firstRank, are not sent.
+	// The bitmaps up to sentNumber are not sent.
 	sentNumber  uint64
-	firstRank   rank
-	sentAt      clock.Network
 	pausedUntil clock.Local
 	// received is tried again once its serial is no longer early or, if it was rejected, once the
-	// Tracker's keyChangeCount differs from this one. So are rejectedConflicts.
+	// Tracker's keyChangeCount differs from this one.
 	isEarly, isRejected bool
-	rejectedConflicts   []conflict
 	keyChangeCount      uint64
 }
 
 // TakeUnsent returns the next item for the neighbor, or nil.
 func (tracker *Tracker) TakeUnsent(now clock.Network, stream *Stream) []byte {
 	tracker.retryRejected(now, stream)
-	if stream.sentNumber == tracker.addedCount || now < tracker.incompleteUntil && now.Sub(stream.sentAt).Abs() < overflowSendInterval {
-		return nil
-	}
-	if active := tracker.GetActive(now); stream.sentNumber == 0 && active != nil {
-		stream.firstRank = active.getRank()
-	}
-	// A conflict renumbers the held bitmaps, so it precedes all of them.
-	for _, held := range tracker.conflicts {
-		if held.number > stream.sentNumber {
-			stream.sentNumber, stream.firstRank = held.number, rank{}
-			return held.encode()
-		}
-	}
-	var next *heldBitmap
-	for index := range tracker.held {
-		held := &tracker.held[index]
-		if held.number > stream.sentNumber && held.getRank().compare(stream.firstRank) >= 0 && !isSameSlice(held.encoded, stream.received) &&
-			(next == nil || held.number < next.number) {
-			next = held
-		}
-	}
-	if next == nil {
-		stream.sentNumber = tracker.addedCount
+	next := tracker.proposal
+	if stream.IsBetweenDirectories && next != stream.sentProposal && now < next.GetActivation() {
+		stream.sentProposal = next
+	} else if next = tracker.takeUnsentBitmap(now, stream); next == nil {
 		return nil
 	}
 	encoded := tracker.encodeDelta(stream.sent, next.encoded)
-	stream.sent, stream.sentNumber, stream.sentAt = next.encoded, next.number, now
+	stream.sent = next.encoded
 	return encoded
+}
+
+func (tracker *Tracker) takeUnsentBitmap(now clock.Network, stream *Stream) *Bitmap {
+	if stream.sentNumber == tracker.addedCount {
+		return nil
+	}
+	next, active := heldBitmap{number: tracker.addedCount}, tracker.GetActive(now)
+	for _, held := range tracker.held {
+		if held.number > stream.sentNumber && held.number <= next.number && !isSameSlice(held.encoded, stream.received) && (active == nil || held.compareRank(active) >= 0) {
+			next = held
+		}
+	}
+	stream.sentNumber = next.number
+	return next.Bitmap
 }
 
 // Install keeps a neighbor's result of TakeUnsent if it is valid and needed.
@@ -76,14 +69,6 @@ func (tracker *Tracker) Install(now clock.Instant, stream *Stream, encoded []byt
 }
 
 func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded []byte) error {
-	isIgnored := now.Local < stream.pausedUntil
-	if len(encoded) > 0 && encoded[0] == conflictMarker {
-		found, err := parseConflict(encoded)
-		if err != nil || isIgnored {
-			return err
-		}
-		return tracker.installConflict(now.Network, stream, found)
-	}
 	encoded, err := tracker.expandDelta(stream.received, encoded)
 	if err != nil {
 		return err
@@ -92,7 +77,7 @@ func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded [
 	if err != nil {
 		return err
 	}
-	if stream.received = encoded; isIgnored {
+	if stream.received = encoded; now.Local < stream.pausedUntil {
 		return nil
 	}
 	return tracker.installBitmap(now.Network, stream, claimed)
@@ -102,23 +87,10 @@ func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded [
 // neighbor sends it again, and the routes of a node that kept the older one would stand out.
 func (tracker *Tracker) retryRejected(now clock.Network, stream *Stream) {
 	hasNewKeys := stream.keyChangeCount != tracker.keyChangeCount
-	if rejected := stream.rejectedConflicts; hasNewKeys {
-		stream.keyChangeCount, stream.rejectedConflicts = tracker.keyChangeCount, nil
-		for _, found := range rejected {
-			_ = tracker.installConflict(now, stream, found) // It stays rejected.
-		}
-	}
+	stream.keyChangeCount = tracker.keyChangeCount
 	if stream.isEarly && isAlive(now, (&Bitmap{stream.received}).Serial()) || stream.isRejected && hasNewKeys {
 		_ = tracker.installBitmap(now, stream, &Bitmap{stream.received}) // It stays rejected.
 	}
-}
-
-func (tracker *Tracker) installConflict(now clock.Network, stream *Stream, found conflict) error {
-	err := tracker.addConflict(now, found)
-	if err != nil && len(stream.rejectedConflicts) < chain.MaxDirectoryCount {
-		stream.rejectedConflicts = append(stream.rejectedConflicts, found)
-	}
-	return err
 }
 
 func (tracker *Tracker) installBitmap(now clock.Network, stream *Stream, claimed *Bitmap) error {
@@ -128,15 +100,14 @@ func (tracker *Tracker) installBitmap(now clock.Network, stream *Stream, claimed
 	if memberCount := tracker.Roster.MemberCount(); len(claimed.Absence()) > memberCount/4+128 {
 		return fmt.Errorf("an availability bitmap of %d bytes is too large for %d members", len(encoded), memberCount)
 	}
-	if index, isHeld := tracker.findRank(claimed.getRank()); isHeld {
-		held := tracker.held[index]
-		if !bytes.Equal(held.encoded, encoded) {
-			return tracker.addConflict(now, conflict{first: held.buildCertificate(), second: claimed.buildCertificate()})
-		}
-		stream.received = held.encoded
+	if tracker.isProposal(claimed) {
+		return tracker.countersignProposal(now, claimed)
+	}
+	if index, isHeld := tracker.findRank(claimed); isHeld {
+		stream.received = tracker.held[index].encoded // A delta does not depend on the signatures of its base.
 		return nil
 	}
-	if _, isNeeded := tracker.findInsertionIndex(now, claimed); !isNeeded {
+	if !tracker.isNeeded(now, claimed) {
 		return nil
 	}
 	if err := tracker.VerifyBitmap(claimed); err != nil {

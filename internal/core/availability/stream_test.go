@@ -44,7 +44,7 @@ func TestLinkCarriesEachBitmapOnceAndThenDeltas(t *testing.T) {
 	}
 	// A new link starts at the active bitmap, which is that of second 8.
 	fullSize := len(signSecond(network, 12).Bytes())
-	if sizes, err := forward.transfer(at(12), sender, receiver); err != nil || len(sizes) != 3 || sizes[0] != fullSize || slices.Max(sizes[1:]) > fullSize/2 {
+	if sizes, err := forward.transfer(at(12), sender, receiver); err != nil || len(sizes) != 3 || sizes[0] != fullSize || slices.Max(sizes[1:]) > fullSize-100 {
 		t.Fatalf("sent items of %v bytes, with %v; expected one of %d and two deltas", sizes, err, fullSize)
 	}
 	if !bytes.Equal(receiver.GetNewest(at(12)).Bytes(), signSecond(network, 12).Bytes()) || receiver.GetActive(at(12)).Serial() != 8 {
@@ -102,7 +102,7 @@ func FuzzInstall(f *testing.F) {
 	sender.Add(at(12), signSecond(network, 10))
 	sender.Add(at(12), signSecond(network, 12))
 	base, delta := sender.TakeUnsent(at(12), stream), sender.TakeUnsent(at(12), stream)
-	for _, seed := range [][]byte{delta, delta[:len(delta)-1], delta[:len(delta)-2], append(delta[:65:65], 0xff, 0x7f, 1), {0}, base, append([]byte{2}, make([]byte, 240)...)} {
+	for _, seed := range [][]byte{delta, delta[:len(delta)-1], delta[:len(delta)-2], append(delta[:133:133], 0xff, 0x7f, 1), {0}, base, append([]byte{2}, make([]byte, 240)...)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -118,20 +118,16 @@ func FuzzInstall(f *testing.F) {
 	})
 }
 
-func TestBurstOfBitmapsIsForwardedAtABoundedRateAndEndsWithTheNewest(t *testing.T) {
+func TestReplayedBitmapsAreNeitherUsedNorForwarded(t *testing.T) {
 	network := newLargeNetwork(t)
-	sender, receiver, forward, sentCount := newTracker(network), newTracker(network), new(link), 0
-	for step := range 600 {
-		now := at(1000 + float64(step)/100)
-		if step < 500 {
-			sender.Add(now, signSecond(network, step))
-		}
-		sizes, _ := forward.transfer(now, sender, receiver)
-		sentCount += len(sizes)
+	sender, receiver := newTracker(network), newTracker(network)
+	for _, second := range []int{1, 2, 50, 3, 49} {
+		installBitmap(t, at(100), signSecond(network, second), sender)
 	}
-	if serial := receiver.GetActive(at(1006)).Serial(); sentCount > 60 || serial != 499 {
-		t.Errorf("%d of 500 bitmaps were sent, and %d is active; expected at most 60, and 499", sentCount, serial)
+	if sizes, err := new(link).transfer(at(100), sender, receiver); err != nil || len(sizes) != 1 {
+		t.Errorf("sent %d bitmaps, with %v; expected only the newest", len(sizes), err)
 	}
+	checkActive(t, at(100), 0, 50, sender, receiver)
 }
 
 func TestBitmapFarLargerThanTheRosterIsRejected(t *testing.T) {

@@ -1,6 +1,8 @@
 package availability
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -28,11 +30,10 @@ const (
 	overdueSeconds = 4
 	// maxLeadSeconds is how far the monitor's clock may be ahead.
 	maxLeadSeconds = 2
-	// maxHeldCount bounds what a corrupt directory can make a node store. An honest one needs
-	// 6. The lowest rank is evicted, because a node that refused a higher one would stay split.
-	maxHeldCount = 16
-	// While the table overflows, a link carries one bitmap per overflowSendInterval.
-	overflowSendInterval = 250 * time.Millisecond
+	// historyDuration keeps the bitmap of a round until its last batch has closed.
+	historyDuration = 4 * time.Second
+	// A gap above maxTickInterval between calls of SetReady is a pause.
+	maxTickInterval = 1500 * time.Millisecond
 )
 
 // Config connects a Tracker to the rest of its node.
@@ -42,34 +43,32 @@ type Config struct {
 	Epoch  *chain.Epoch
 	Self   roster.Index
 	Output *wire.Output
+	// Only a directory needs Identity, and GetAuditLevel, which returns its own result for a list of absent relays.
+	Identity      ed25519.PrivateKey
+	GetAuditLevel func(schedule.Absence) AuditLevel
 }
 
 // Tracker sends a node's heartbeats and holds its bitmaps.
 type Tracker struct {
 	Config
-	// held is in ascending order of rank.
+	// held is in ascending order of rank. It has at most one per epoch and serial.
 	held []heldBitmap
-	// conflicts has at most one element per directory, in the order of arrival.
-	conflicts []conflict
+	// proposal is this node's latest as the monitor, or nil.
+	proposal *Bitmap
+	// signedSerial is the latest that this node has proposed or countersigned.
+	signedSerial uint64
 	// head is nil before FollowChain.
 	head *chain.Header
 	// monitorExcusedAt is the latest time at which this node could not expect a bitmap of the present monitor.
 	monitorExcusedAt clock.Local
 	// keyChangeCount counts the changes of Roster and Epoch.
 	keyChangeCount uint64
-	// addedCount numbers the bitmaps and conflicts in the order of their arrival.
+	// addedCount numbers the bitmaps in the order of their arrival.
 	addedCount uint64
-	// lateArrivals has one bit for each of the latest bitmaps of arrivalSigner.
-	lateArrivals  uint16
-	arrivalSigner roster.Index
-	// lateMonitor is the last one that was often late, or nil. There is only one, so a successor always remains.
-	lateMonitor *roster.Index
-	// incompleteUntil is the end of the latest overflow or conflict, which discard bitmaps.
-	incompleteUntil clock.Network
-	// runningAt is the last call of SetReady, and resumedAt the end of the last pause.
-	runningAt, resumedAt clock.Network
-	isUnready            bool
-	lastDelta            delta
+	// runningAt is the last call of SetReady.
+	runningAt              clock.Network
+	isUnready, isConnected bool
+	lastDelta              delta
 	// heartbeat is sent at nextHeartbeatAt.
 	heartbeat       wire.Heartbeat
 	nextHeartbeatAt clock.Local
@@ -77,12 +76,7 @@ type Tracker struct {
 
 type heldBitmap struct {
 	*Bitmap
-	arrivedAt clock.Network
-	number    uint64
-	// isBaseline: it arrived while the node was not ready, and so could not tell it from a late one.
-	isBaseline bool
-	// wasQueued: it may have waited in a socket while the node was paused.
-	wasQueued bool
+	number uint64
 }
 
 // NewTracker returns a Tracker without a bitmap.
@@ -91,17 +85,9 @@ func NewTracker(config Config, random *rand.Rand, now clock.Local) *Tracker {
 	return &Tracker{Config: config, monitorExcusedAt: now, nextHeartbeatAt: now.Add(time.Duration(random.Int64N(int64(HeartbeatInterval))))}
 }
 
-// SetReady takes the node's readiness, and notices pauses and backward steps of network
-// time. Call it several times a second.
-func (tracker *Tracker) SetReady(now clock.Network, isReady bool) {
-	if tracker.wasPaused(now) {
-		tracker.resumedAt = now
-	}
-	tracker.runningAt = now
-	tracker.isUnready, tracker.incompleteUntil = !isReady, min(tracker.incompleteUntil, now.Add(overflowSendInterval))
-	for index := range tracker.held {
-		tracker.held[index].arrivedAt = min(tracker.held[index].arrivedAt, now)
-	}
+// SetReady takes the node's readiness, and whether it has network time and a majority. Call it several times a second.
+func (tracker *Tracker) SetReady(now clock.Network, isReady, isConnected bool) {
+	tracker.runningAt, tracker.isUnready, tracker.isConnected = now, !isReady, isConnected
 }
 
 // GetActive returns the bitmap by which senders sample at now, or nil.
@@ -166,41 +152,35 @@ func (bitmap *Bitmap) IsCurrent(now clock.Network) bool {
 
 // Add keeps a bitmap if it is needed.
 func (tracker *Tracker) Add(now clock.Network, bitmap *Bitmap) {
-	if index, isNeeded := tracker.findInsertionIndex(now, bitmap); isNeeded {
-		tracker.addedCount++
-		added := heldBitmap{bitmap, now, tracker.addedCount, tracker.isUnready, tracker.wasPaused(now) || now.Sub(tracker.resumedAt).Abs() < minSpreadDuration}
-		if tracker.held = slices.Insert(tracker.held, index, added); len(tracker.held) > maxHeldCount {
-			tracker.held = slices.Delete(tracker.held, 0, 1)
-		}
-		if len(tracker.held) == maxHeldCount {
-			tracker.incompleteUntil = now.Add(overflowSendInterval)
-		}
-		tracker.recordArrival(added)
+	if !tracker.isNeeded(now, bitmap) {
+		return
 	}
+	tracker.held = slices.DeleteFunc(tracker.held, func(held heldBitmap) bool { return bitmap.supersedes(now, held.Bitmap) })
+	index, _ := tracker.findRank(bitmap)
+	tracker.addedCount++
+	tracker.held = slices.Insert(tracker.held, index, heldBitmap{bitmap, tracker.addedCount})
 }
 
-// findInsertionIndex first discards the bitmaps that no node has used for historyDuration.
-// Any later one is needed, even if it is not the newest: some node may have used it.
-func (tracker *Tracker) findInsertionIndex(now clock.Network, bitmap *Bitmap) (index int, isNeeded bool) {
-	historyStart := max(now.Add(-historyDuration), 0)
-	wasAlive := func(serial uint64) bool { return isAlive(now, serial) || isAlive(historyStart, serial) }
-	tracker.held = slices.DeleteFunc(tracker.held, func(held heldBitmap) bool { return !wasAlive(held.Serial()) })
-	commonIndex := tracker.findCommon(historyStart)
-	for index, held := range tracker.held {
-		if held.isBaseline && held.GetActivation() <= now {
-			commonIndex = max(commonIndex, index) // so replays cannot fill the table of a starting node
-		}
-	}
-	if commonIndex >= 0 && isExpired(now.Add(historyDuration), tracker.held[commonIndex].Serial()) {
-		commonIndex = -1 // A neighbor may be in discardExpired already.
-	}
-	tracker.held = slices.Delete(tracker.held, 0, max(commonIndex, 0))
-	index, isHeld := tracker.findRank(bitmap.getRank())
-	return index, !isHeld && (index > 0 || commonIndex < 0 && len(tracker.held) < maxHeldCount) && wasAlive(bitmap.Serial()) && !tracker.hasConflictOf(bitmap.Signer())
+// isNeeded first discards the bitmaps that no round can use any more.
+func (tracker *Tracker) isNeeded(now clock.Network, bitmap *Bitmap) bool {
+	oldest := tracker.GetActive(now.Add(-historyDuration))
+	tracker.held = slices.DeleteFunc(tracker.held, func(held heldBitmap) bool {
+		return !isAlive(now, held.Serial()) || oldest != nil && held.compareRank(oldest) < 0
+	})
+	return isAlive(now, bitmap.Serial()) && !slices.ContainsFunc(tracker.held, func(held heldBitmap) bool { return held.supersedes(now, bitmap) })
 }
 
-func (tracker *Tracker) findRank(target rank) (index int, isHeld bool) {
-	return slices.BinarySearchFunc(tracker.held, target, func(held heldBitmap, target rank) int { return held.getRank().compare(target) })
+// supersedes reports whether a node that has bitmap will not use other from now on.
+func (bitmap *Bitmap) supersedes(now clock.Network, other *Bitmap) bool {
+	return bitmap.GetActivation() <= max(now, other.GetActivation()) && bitmap.compareRank(other) >= 0
+}
+
+func (bitmap *Bitmap) compareRank(other *Bitmap) int {
+	return bytes.Compare(bitmap.getContent(), other.getContent())
+}
+
+func (tracker *Tracker) findRank(target *Bitmap) (index int, isHeld bool) {
+	return slices.BinarySearchFunc(tracker.held, target, heldBitmap.compareRank)
 }
 
 func getSecond(now clock.Network) uint64 { return uint64(now) / uint64(time.Second) }

@@ -45,7 +45,6 @@ const (
 	ProbeSent
 	ProbeAnswered
 	BitmapRejected
-	TreeSplit
 	RosterInstalled
 	RosterRefused
 	RosterDownloadFailed
@@ -54,7 +53,7 @@ const (
 
 var descriptions = [EventCount][2]string{
 	TreeEmitted:             {"trees_emitted", "Relay trees emitted, cover included."},
-	PathProbeEmitted:        {"path_probes_emitted", "Root copies of cover emitted on the order of the directory."},
+	PathProbeEmitted:        {"path_probes_emitted", "Root copies of cover emitted on the order of the monitor, or for this directory's audit."},
 	CellAccepted:            {"cells_accepted", "Cells accepted into a batch."},
 	CellForwarded:           {"cells_forwarded", "Cells sent to the next layer as a relay."},
 	CellMerged:              {"cells_merged", "Further root copies of a tree that merges at this relay."},
@@ -90,7 +89,6 @@ var descriptions = [EventCount][2]string{
 	LinkClosedProtocolError: {"links_closed_protocol_error", "Links closed because the neighbor broke the protocol."},
 	ProbeSent:               {"probes_sent", "Reachability probes sent."},
 	ProbeAnswered:           {"probes_answered", "Reachability probes answered in time."},
-	TreeSplit:               {"trees_split", "Trees, cover included, of rounds in which a late availability bitmap may have split the nodes."},
 	BitmapRejected:          {"bitmaps_rejected", "Availability bitmaps that the directory did not sign."},
 	RosterInstalled:         {"rosters_installed", "Roster updates that this node has accepted."},
 	RosterRefused:           {"rosters_refused", "Roster updates that were invalid, not newer, or unsafe for a running node."},

@@ -29,6 +29,7 @@ func (gossip *Gossip) sendBitmap(now clock.Instant, neighbor *link) {
 	if !neighbor.announcer.hasHello || neighbor.pending != nil && neighbor.pending.Bitmap != nil {
 		return
 	}
+	neighbor.bitmaps.IsBetweenDirectories = gossip.isDirectoryPeer(neighbor.peer)
 	if encoded := gossip.Availability.TakeUnsent(now.Network, &neighbor.bitmaps); encoded != nil {
 		gossip.getFrame(neighbor).Bitmap = encoded
 	}

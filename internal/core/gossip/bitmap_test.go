@@ -15,7 +15,6 @@ func TestNeighborsThatWithholdBitmapsDoNotDelayThem(t *testing.T) {
 	n := newNetwork(t)
 	signer := rostertest.NewNetwork(t, peerCount, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true })
 	term := chaintest.NewTerm(signer.Operator, nil, 0)
-	credential := availability.NewCredential(term.ElectMonitor(1, 0))
 	for _, member := range n.peers {
 		member.Availability.Epoch = term.Epoch
 		member.Availability.SetRoster(signer.Roster)
@@ -26,7 +25,7 @@ func TestNeighborsThatWithholdBitmapsDoNotDelayThem(t *testing.T) {
 	}
 	n.run(5 * time.Second)
 	for range 10 {
-		bitmap := availability.SignBitmap(signer.Roster, signer.Keys[0].Identity, availability.Findings{Credential: credential, IssuedAt: n.now.Network})
+		bitmap := availability.SignBitmap(signer.Roster, signer.Keys[0].Identity, availability.Findings{Epoch: 1, IssuedAt: n.now.Network})
 		directory.Availability.Add(n.now.Network, bitmap)
 		n.run(sweepInterval + 3*stepDuration)
 		if newest := victim.Availability.GetNewest(n.now.Network); newest == nil || newest.Serial() != bitmap.Serial() {

@@ -3,21 +3,9 @@ package monitor
 import (
 	"math"
 
-	"treecast/internal/core/availability"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
-
-// updateCredential reports whether this node has a credential with which its next bitmap counts. It keeps one
-// for as long as it can, because a new one enlarges the delta on every link.
-func (monitor *Monitor) updateCredential(now clock.Network) bool {
-	head, newest := monitor.GetHead(), monitor.Availability.GetNewest(now)
-	if head != nil && head.Monitor == monitor.Availability.Self &&
-		(head.Epoch != monitor.credential.Header.Epoch || monitor.credential.IsSupersededBy(newest)) {
-		monitor.credential = availability.NewCredential(head)
-	}
-	return monitor.credential.Header.Epoch > 0 && !monitor.credential.IsSupersededBy(newest)
-}
 
 // inheritFindings continues from the newest bitmap if another directory or an earlier process has signed it.
 func (monitor *Monitor) inheritFindings(now clock.Instant) {

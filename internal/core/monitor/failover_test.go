@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"treecast/internal/core/availability"
-	"treecast/internal/format/chain"
 	"treecast/internal/format/roster"
 )
 
@@ -16,15 +15,10 @@ func TestMonitorContinuesFromAnotherDirectorysBitmap(t *testing.T) {
 		if f.run(5); isRestarted { // The probes under way end meanwhile.
 			f.restart()
 		}
-		f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 2, Monitor: 1}, nil, nil)
-		f.Availability.Add(f.getTime().Network, availability.SignBitmap(f.Roster, f.Identity, availability.Findings{
-			Credential: availability.NewCredential(f.head), IssuedAt: f.getTime().Network, Absent: []roster.Index{excluded}, ExcludedCount: 1, HopSuccess: hopSuccess,
+		f.Availability.Add(f.getTime().Network, availability.SignBitmap(f.Roster, f.Availability.Identity, availability.Findings{
+			Epoch: 1, Signer: 1, IssuedAt: f.getTime().Network, Absent: []roster.Index{excluded}, ExcludedCount: 1, HopSuccess: hopSuccess,
 		}))
-		if f.run(8); f.Availability.GetNewest(f.getTime().Network).Signer() != 1 {
-			t.Fatal("a directory that the head does not name has superseded the monitor's bitmap")
-		}
-		f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 3}, nil, nil)
-		f.run(4)
+		f.run(12)
 		if newest := f.Availability.GetNewest(f.getTime().Network); newest.Signer() != 0 || !newest.Absence().Contains(excluded) || newest.HopSuccess() != hopSuccess {
 			t.Errorf("restarted %t: the bitmap of member %d has %d exclusions and the hop success %d; expected the predecessor's",
 				isRestarted, newest.Signer(), newest.ExcludedCount(), newest.HopSuccess())
@@ -35,11 +29,9 @@ func TestMonitorContinuesFromAnotherDirectorysBitmap(t *testing.T) {
 func TestSuccessorSignsBeforeItHasHeardEveryRelay(t *testing.T) {
 	const predecessor, dropper = 1, 80
 	f := newFixture(t)
-	f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 2, Monitor: predecessor}, nil, nil)
-	f.Availability.Add(f.getTime().Network, availability.SignBitmap(f.Roster, f.Identity, availability.Findings{
-		Credential: availability.NewCredential(f.head), IssuedAt: f.getTime().Network, Absent: []roster.Index{dropper}, ExcludedCount: 1, HopSuccess: 255,
+	f.Availability.Add(f.getTime().Network, availability.SignBitmap(f.Roster, f.Availability.Identity, availability.Findings{
+		Epoch: 1, Signer: 1, IssuedAt: f.getTime().Network, Absent: []roster.Index{dropper}, ExcludedCount: 1, HopSuccess: 255,
 	}))
-	f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 3}, nil, nil)
 	f.restart()
 	f.isLost = func(from, _ roster.Index) bool { return from == dropper }
 	f.isOffline = func(member roster.Index) bool { return member == predecessor || member == dropper }

@@ -6,11 +6,10 @@
 // sees how far the probe came (probes.go) and charges the parties of each loss (dispute.go).
 // It excludes those that lose more than the others (exclusion.go) for a term (standing.go).
 // It can match a digest only if it chose the cell's keys, so it
-// learns nothing about any other cell.
+// learns nothing about any other cell. Every directory checks the result with probes of its own (audit.go).
 package monitor
 
 import (
-	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +17,6 @@ import (
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/schedule"
-	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/csprng"
 	"treecast/internal/format/roster"
@@ -39,14 +37,11 @@ const (
 
 // Config connects a Monitor to the rest of the directory's node.
 type Config struct {
-	Roster   *roster.Roster
-	Identity ed25519.PrivateKey
-	Random   csprng.Source
-	Output   *wire.Output
+	Roster *roster.Roster
+	Random csprng.Source
+	Output *wire.Output
 	// Availability receives the bitmaps.
 	Availability *availability.Tracker
-	// GetHead returns the newest checkpoint, or nil.
-	GetHead func() *chain.Checkpoint
 }
 
 // Monitor measures the relays and issues bitmaps.
@@ -64,8 +59,6 @@ type Monitor struct {
 	checkedAt           clock.Local
 	checkNonce          uint64
 	hops                hopEstimator
-	signed              signedSeconds
-	credential          availability.Credential
 	tickedAt, orderedAt clock.Local
 	hasIssued           bool
 	isConnected         bool
@@ -142,8 +135,8 @@ func (monitor *Monitor) Tick(now clock.Instant, isConnected bool) {
 		monitor.poll, monitor.pollDueAt = nil, now.Local.Add(urgentIssueInterval-time.Duration(now.Network)%time.Second)
 		monitor.isPollOptional = true
 		monitor.polledHops = monitor.hops
-		if issuedAt := now.Network.Add(time.Second - maxIssueDelay); now.Local >= monitor.collectingUntil && monitor.updateCredential(now.Network) && monitor.signed.add(issuedAt) {
-			monitor.issueBitmap(now, issuedAt)
+		if now.Local >= monitor.collectingUntil && monitor.Availability.IsDirectory(monitor.Availability.Self) {
+			monitor.issueBitmap(now)
 		}
 	case now.Local < monitor.pollDueAt:
 	case monitor.poll == nil && monitor.isPollOptional && !monitor.isBitmapUrgent():
@@ -188,7 +181,7 @@ func (monitor *Monitor) discardMeasurements() {
 
 // issueBitmap leaves out the offline relays, and as many excluded ones as fit
 // within the fault bound, beginning with those that owe the most passes.
-func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
+func (monitor *Monitor) issueBitmap(now clock.Instant) {
 	members := monitor.Roster
 	monitor.updateExclusions(now.Local)
 	monitor.newlyOfflineCount = 0
@@ -212,8 +205,8 @@ func (monitor *Monitor) issueBitmap(now clock.Instant, issuedAt clock.Network) {
 	if monitor.hasIssued = true; now.Local >= monitor.inheritingUntil {
 		monitor.inherited = nil
 	}
-	monitor.Availability.Add(now.Network, availability.SignBitmap(members, monitor.Identity, availability.Findings{
-		Credential: monitor.credential, IssuedAt: issuedAt, Absent: append(absent, excluded...), ExcludedCount: len(excluded), IsQuiet: monitor.isQuiet(now.Local),
+	monitor.Availability.Propose(now.Network, availability.Findings{
+		IssuedAt: now.Network.Add(time.Second - maxIssueDelay), Absent: append(absent, excluded...), ExcludedCount: len(excluded), IsQuiet: monitor.isQuiet(now.Local),
 		HopSuccess: uint8(max(math.Round(monitor.hops.getSuccess()*math.MaxUint8), 1)),
-	}))
+	})
 }

@@ -10,12 +10,13 @@ import (
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/monitor"
-	"treecast/internal/format/chain"
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
+	"treecast/internal/testutil/chaintest"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -32,7 +33,6 @@ type fixture struct {
 	monitor *monitor.Monitor
 	random  *rand.Rand
 	second  int
-	head    *chain.Checkpoint
 	// clockError is the error of the monitor's network time.
 	clockError time.Duration
 	// isLost says whether a probe dies on its way from one member to the next.
@@ -67,11 +67,12 @@ func newFixtureWithRelays(t *testing.T, relayCount int, edits ...func(*roster.Pa
 	f := &fixture{
 		random: rand.New(rand.NewPCG(1, 1)), isLost: func(_, _ roster.Index) bool { return false }, isOffline: func(roster.Index) bool { return false },
 		closedRelay: memberCount,
-		Config:      monitor.Config{Roster: network.Roster, Identity: network.Keys[0].Identity, Random: rand.NewChaCha8([32]byte{}), Output: &wire.Output{}},
+		Config:      monitor.Config{Roster: network.Roster, Random: rand.NewChaCha8([32]byte{}), Output: &wire.Output{}},
 	}
-	f.Availability = availability.NewTracker(availability.Config{Roster: network.Roster, Output: f.Output}, f.random, f.getTime().Local)
-	f.head = chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 1}, nil, nil)
-	f.GetHead = func() *chain.Checkpoint { return f.head }
+	f.Availability = availability.NewTracker(availability.Config{
+		Roster: network.Roster, Output: f.Output, Identity: network.Keys[0].Identity, Epoch: chaintest.NewTerm(network.Operator, nil, 0).Epoch,
+		GetAuditLevel: func(schedule.Absence) availability.AuditLevel { return 0 },
+	}, f.random, f.getTime().Local)
 	f.restart()
 	f.run(10)
 	return f
@@ -381,22 +382,13 @@ func TestPausedMonitorReportsNobodyAsOffline(t *testing.T) {
 	}
 }
 
-func TestMonitorNeverSignsASecondTwiceAfterAClockStep(t *testing.T) {
+func TestMonitorKeepsSigningAfterAClockStep(t *testing.T) {
 	f := newFixture(t)
-	bitmapsBySerial := map[uint64]*availability.Bitmap{}
-	for _, f.clockError = range []time.Duration{0, 30 * time.Second, 0, 0, 0, 0, -20 * time.Second, 0} {
-		for range 10 {
-			if f.run(1); f.getBitmap() == nil {
-				continue
-			}
-			if earlier := bitmapsBySerial[f.getBitmap().Serial()]; earlier != nil && earlier != f.getBitmap() {
-				t.Fatalf("second %d was signed twice", earlier.Serial())
-			}
-			bitmapsBySerial[f.getBitmap().Serial()] = f.getBitmap()
+	for _, f.clockError = range []time.Duration{0, 30 * time.Second, 0, -20 * time.Second, 0} {
+		f.run(4)
+		if bitmap := f.getBitmap(); bitmap == nil || bitmap.GetActivation() < f.getTime().Network {
+			t.Errorf("4 s after a step to the clock error %v, no bitmap is at most 3 s old", f.clockError)
 		}
-	}
-	if age := startSecond + f.second - int(f.getBitmap().Serial()); age > 2 {
-		t.Errorf("the newest bitmap is %d s old", age)
 	}
 }
 

@@ -71,42 +71,45 @@ func simulateMonitor(t *testing.T, scenario string, editBitmap func(*statusTap, 
 	return taps
 }
 
-func checkSigners(t *testing.T, taps []*statusTap, expectsConflict bool, expected ...int) {
+func checkSigners(t *testing.T, taps []*statusTap, expected ...int) {
 	t.Helper()
 	for _, tap := range taps {
-		hasConflict := slices.ContainsFunc(tap.status.Warnings, func(warning node.Warning) bool { return warning.Code == "directory_conflict" })
-		if !slices.Equal(tap.signers, expected) || hasConflict != expectsConflict {
+		if !slices.Equal(tap.signers, expected) {
 			t.Fatalf("peer %d has used the bitmaps of %v, and warns %v; expected %v", tap.config.Self, tap.signers, tap.status.Warnings, expected)
 		}
 	}
 }
 
-func TestMonitorThatGivesEachLinkItsOwnBitmapIsReplaced(t *testing.T) {
+func TestNodesAgreeUnderAMonitorThatGivesEachLinkItsOwnBitmap(t *testing.T) {
 	taps := simulateMonitor(t, `phase = [{duration_s = 50, rate = 1, payload_size = 8}]`, func(tap *statusTap, link wire.LinkID) []byte {
 		return availability.SignBitmap(tap.config.Roster, tap.config.Identity, availability.Findings{
-			Credential: availability.NewCredential(tap.status.Chain.HeadCheckpoint), IssuedAt: tap.status.Time.Network, Absent: []roster.Index{roster.Index(link % 19)},
+			Epoch: 1, IssuedAt: tap.status.Time.Network, Absent: []roster.Index{roster.Index(link % 19)},
 		}).Bytes()
 	})
-	checkSigners(t, taps, true, 0, noSigner, 1)
+	for _, tap := range taps {
+		if absence := tap.status.Absence; !tap.status.HasBitmap || absence.CountAbsent() != 1 || !slices.Equal(absence, taps[1].status.Absence) {
+			t.Errorf("peer %d leaves out %b, and peer 1 %b; expected the same single relay", tap.config.Self, absence, taps[1].status.Absence)
+		}
+	}
 }
 
 func TestMonitorThatPublishesNoBitmapIsReplaced(t *testing.T) {
 	taps := simulateMonitor(t, `phase = [{duration_s = 35, rate = 1, payload_size = 8}]`, func(*statusTap, wire.LinkID) []byte { return nil })
-	checkSigners(t, taps[1:], false, 0, noSigner, 1)
+	checkSigners(t, taps[1:], 0, noSigner, 1)
 }
 
 func TestBitmapsStayCurrentWhileTheMonitorFailsAndReturns(t *testing.T) {
 	taps := simulateMonitor(t, `
 		fault = [{kind = "directory_loss", at_s = 1, duration_s = 12}]
 		phase = [{duration_s = 65, rate = 1, payload_size = 8}]`, nil)
-	checkSigners(t, taps[1:], false, 0, 1, 0)
+	checkSigners(t, taps[1:], 0, 1, 0)
 }
 
 func TestNewEpochReplacesARunningMonitor(t *testing.T) {
 	taps := simulateMonitor(t, `
 		fault = [{kind = "directory_replacement", at_s = 1, count = 1}]
 		phase = [{duration_s = 25, rate = 1, payload_size = 8}]`, nil)
-	checkSigners(t, taps, false, 0, 1)
+	checkSigners(t, taps, 0, 1)
 }
 
 func TestSuccessorIssuesTokensToNodesThatHaveNone(t *testing.T) {
@@ -134,5 +137,5 @@ func TestNodeThatStartsWithoutDirectoriesGetsTheSuccessorsLastBitmap(t *testing.
 func TestRosterWithoutADirectoryHasNoBitmap(t *testing.T) {
 	checkSigners(t, simulateMonitor(t, `
 		no_directory = true
-		phase = [{duration_s = 25, rate = 1, payload_size = 8}]`, nil), false)
+		phase = [{duration_s = 25, rate = 1, payload_size = 8}]`, nil))
 }

@@ -94,11 +94,6 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	warn(status.IsReady && node.isBeyondFaultBound() && node.now.Local.Sub(node.catchUp.startedAt) > 2*maxCatchUpWait, "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
 	warn(node.prober.IsTooDistant(), "delay_too_high", tooDistantReason)
-	conflictingSigners := node.availability.ListConflictingSigners()
-	warn(len(conflictingSigners) > 0, "directory_conflict",
-		fmt.Sprintf("the directories with the member indexes %v have signed conflicting lists of relays, and cannot be the monitor any more; the operator must replace them", conflictingSigners))
-	warn(status.IsReady && node.availability.IsOftenLate(), "directory_late",
-		"the monitor's lists of relays reach this node late, which ends anonymous channels early; if many nodes say so, the operator should replace the directory that is the monitor")
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
 	warn(node.roster.GetSingleTipLimits(0).HasTooFewRelays, "too_few_relays",

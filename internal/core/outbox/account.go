@@ -12,7 +12,7 @@ import (
 )
 
 // Everything that an anonymous channel reveals of its sender is charged to Channel.SpentBits: its broadcasts and their retries,
-// uptime (meter.go), missed ticks (outage.go), and late bitmaps and checkpoints (late.go). The channel ends when its
+// uptime (meter.go), missed ticks (outage.go), and late checkpoints (late.go). The channel ends when its
 // roster.ChannelBudget cannot pay for another broadcast. One that has been stored is retried whatever that costs.
 
 // chargeChannel charges the anonymous channel with tag, if there is one.
@@ -60,7 +60,7 @@ func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bo
 	if !outbox.isAnonymous(sent) || !sent.isInAnonymousChannel() {
 		return false
 	}
-	cost := outbox.Roster.GetChannelBudget().GetCost(offer.EligibleShare)
+	cost := outbox.Roster.GetChannelBudget().GetCost(outbox.conditions.Bitmap.CreditAudit(offer.EligibleShare))
 	bits := cost.RetryBits
 	if sent.prepaidBits != 0 { // A corrupt monitor can leave out more of this round's pools than of all relays.
 		bits, sent.prepaidBits = cost.FirstBits-sent.prepaidBits, 0
@@ -79,10 +79,11 @@ func (outbox *Outbox) getPresentCost() roster.Cost {
 	return outbox.Roster.GetChannelBudget().GetCost(1 - outbox.getAbsentShare()) // chargeWindow corrects this estimate.
 }
 
-// getAbsentShare returns the share of the relays that the bitmap in use leaves out. Senders ignore a list that is much longer than the limit.
+// getAbsentShare returns the share of the relays that the bitmap in use leaves out, less the credit for its audit.
+// Senders ignore a list that is much longer than the limit.
 func (outbox *Outbox) getAbsentShare() float64 {
 	absentShare := float64(outbox.conditions.Bitmap.Absence().CountAbsent()) / float64(outbox.Roster.RelayCount())
-	return min(absentShare, schedule.ComputeAbsenceLimit(outbox.Roster))
+	return 1 - outbox.conditions.Bitmap.CreditAudit(1-min(absentShare, schedule.ComputeAbsenceLimit(outbox.Roster)))
 }
 
 func (outbox *Outbox) countReserved(channel Channel) int {

@@ -2,7 +2,6 @@ package outbox_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -30,8 +29,8 @@ func newMeteredFixture(t *testing.T, memberCount, relayCount int) *fixture {
 }
 
 // publishBitmap lists the members of absent, of which excludedCount are online.
-func (f *fixture) publishBitmap(absent []int, excludedCount int) {
-	findings, conditions := availability.Findings{IssuedAt: f.getTime().Network, ExcludedCount: excludedCount}, ready
+func (f *fixture) publishBitmap(absent []int, excludedCount int, level availability.AuditLevel) {
+	findings, conditions := availability.Findings{IssuedAt: f.getTime().Network, ExcludedCount: excludedCount, AuditLevel: level}, ready
 	for _, index := range absent {
 		if _, isRelay := f.Roster.RelayRank(roster.Index(index)); isRelay {
 			findings.Absent = append(findings.Absent, roster.Index(index))
@@ -66,6 +65,7 @@ func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
 	for name, test := range map[string]struct {
 		gapRounds, swapCount, excludedCount  int
 		hasNoBitmap, hidesChurn, hasRestarts bool
+		level                                availability.AuditLevel
 		minLength, maxLength                 int
 	}{
 		"conversation":             {gapRounds: 250, swapCount: 1, minLength: 15, maxLength: 16},
@@ -75,6 +75,7 @@ func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
 		"no bitmap":                {gapRounds: 250, hasNoBitmap: true, minLength: 9, maxLength: 9},
 		"restart before each":      {gapRounds: 250, swapCount: 1, hasRestarts: true, minLength: 9, maxLength: 9},
 		"a fifth excluded":         {gapRounds: 20, excludedCount: 200, minLength: 5, maxLength: 8},
+		"audited exclusions":       {gapRounds: 20, excludedCount: 200, level: 2, minLength: 15, maxLength: 16},
 	} {
 		f, random := newMeteredFixture(t, 1000, 1000), rand.New(rand.NewPCG(1, 2))
 		order := slices.DeleteFunc(random.Perm(1000), func(index int) bool { return index < 200 })
@@ -89,7 +90,7 @@ func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
 				f.catchUp()
 			}
 			if !test.hasNoBitmap {
-				f.publishBitmap(order[:100+test.excludedCount], test.excludedCount)
+				f.publishBitmap(order[:100+test.excludedCount], test.excludedCount, test.level)
 			}
 		})
 		if t.Logf("%s: %d broadcasts", name, length); length < test.minLength || length > test.maxLength {
@@ -105,7 +106,7 @@ func TestColludersAndMembersWithoutHeartbeatsDoNotProlongAChannel(t *testing.T) 
 		length := 0
 		for ; length < 20; length++ {
 			honest := slices.DeleteFunc(random.Perm(relayCount), func(index int) bool { return index < 200 })
-			f.publishBitmap(honest[:len(honest)/2], 0)
+			f.publishBitmap(honest[:len(honest)/2], 0, 0)
 			if _, err := f.Submit(f.getTime().Network, nextInChannel); err != nil {
 				break
 			}
@@ -178,31 +179,6 @@ func TestTipWithASecretReservesItsRepliesForGood(t *testing.T) {
 	f.submit("a")
 }
 
-func TestSplitRoundsAllowOnePendingBroadcastAndThenEndTheChannel(t *testing.T) {
-	f := newMeteredFixture(t, 1000, 1000)
-	for range 20 {
-		f.RecordSplit(1)
-	}
-	first := f.submit("a")
-	var busy *outbox.BusyError
-	if _, err := f.Submit(f.getTime().Network, outbox.Submission{Payload: tip, Channel: "a"}); !errors.As(err, &busy) {
-		t.Errorf("the second broadcast gave %v; expected busy", err)
-	}
-	f.submit("")
-	f.submit("b")
-	f.ChargeSplit(first.Tag(), 4)
-	f.assertRefused(outbox.Submission{Payload: tip, Channel: "a"}, outbox.ErrChannelExhausted)
-}
-
-func TestQueuedBroadcastOfAChannelHasSingleAttemptsWhileRoundsAreSplit(t *testing.T) {
-	f := newFixture(t)
-	first, second := f.submit("a"), f.submit("a")
-	f.RecordSplit(1)
-	f.runUntil(2 * burstSize)
-	f.assertAttempts(first, 1, 2)
-	f.assertAttempts(second, 3)
-}
-
 func TestExhaustedBudgetStaysExhausted(t *testing.T) {
 	failWrite := func(f *fixture) {
 		f.stage(outbox.Submission{Payload: tip})
@@ -234,20 +210,6 @@ func TestExhaustedBudgetStaysExhausted(t *testing.T) {
 			f.assertRefused(nextInChannel, outbox.ErrChannelExhausted)
 		})
 	}
-}
-
-func TestRestartDoesNotForgetTheSplitRoundOfAPendingBroadcast(t *testing.T) {
-	f := newMeteredFixture(t, 1000, 1000)
-	idle := f.deliver(false)
-	f.submit("pending")
-	f.runUntil(f.round + 1)
-	f.restart()
-	for range 8 {
-		f.RecordSplit(1)
-	}
-	f.catchUp()
-	f.assertRefused(outbox.Submission{Payload: tip, Channel: "pending"}, outbox.ErrChannelExhausted)
-	f.assertContinuesAfter(idle)
 }
 
 func TestLongQueueOfAChannelIsNotDeferred(t *testing.T) {

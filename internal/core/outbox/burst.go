@@ -66,16 +66,15 @@ func (outbox *Outbox) needsMerge(due *entry) bool {
 
 // getBurstSize returns the attempts of the burst that is due. A merged attempt has several copies
 // itself, and a second one would show whether the first failed, which only a lone one-shot broadcast
-// has the budget for. In split rounds, too, each attempt that arrives shows more of a channel's sender.
+// has the budget for.
 func (outbox *Outbox) getBurstSize(due *entry) int {
 	if outbox.needsMerge(due) && !due.hasOtherEvidence() {
 		return max(min(outbox.conditions.WindowBurstSize, outbox.getLimits().MaxWindowCount), 1)
 	}
-	isSplit := outbox.meanSplitShare >= minSplitShare && due.Receipt.Sequence > 1 && due.isInAnonymousChannel()
-	if outbox.needsMerge(due) && due.isInAnonymousChannel() && !isSplit {
+	if outbox.needsMerge(due) && due.isInAnonymousChannel() {
 		return outbox.Roster.Parameters.CountChannelWindows(due.burstCount)
 	}
-	if isSplit || outbox.needsMerge(due) {
+	if outbox.needsMerge(due) {
 		return 1
 	}
 	if outbox.hasTreeLimit(due) {

@@ -87,8 +87,6 @@ type transmission struct {
 	sharers []*entry
 	// windowID is that of the latest message whose window it has shared.
 	windowID message.ID
-	// splitBits is what its channel's attempts in split rounds have revealed while it was queued.
-	splitBits float64
 	// prepaidBits is what its channel has paid for a first attempt that is still to come.
 	prepaidBits float64
 	// isAtTreeLimit: it is a one-shot broadcast that may have no more bursts without a merge.

@@ -173,7 +173,7 @@ func (f *fixture) getExtraBits(channelIndex int) float32 {
 func (f *fixture) spendBudget(tag message.Tag, broadcastCount float64) {
 	channel := f.stored.Channels[slices.IndexFunc(f.stored.Channels, func(channel outbox.Channel) bool { return channel.Tag == tag })]
 	budget := f.Roster.GetChannelBudget()
-	f.ChargeSplit(tag, budget.Bits-float64(channel.SpentBits)-broadcastCount*budget.GetSlowBits()-0.01)
+	f.ChargeChannel(tag, budget.Bits-float64(channel.SpentBits)-broadcastCount*budget.GetSlowBits()-0.01)
 }
 
 func (f *fixture) assertState(sent *message.Message, expected outbox.State) {

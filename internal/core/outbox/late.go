@@ -2,28 +2,20 @@ package outbox
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"treecast/internal/core/follower"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
-	"treecast/internal/format/roster"
 )
 
-// A corrupt directory can release a bitmap or a checkpoint just as it takes effect, so that only some nodes have it in time.
-// A tree's route, a burst's token or a channel's next submission then shows on which side of that split the sender was.
+// A corrupt directory can release a checkpoint just as it takes effect, so that only some nodes have it in time.
+// A burst's token or a channel's next submission then shows on which side of that split the sender was.
 
 const (
 	// evenSplitBits is the most that the side of a split reveals on average.
 	evenSplitBits = 1
-	// splitSmoothingCount is the time constant of meanSplitShare, in trees.
-	splitSmoothingCount = 4
-	// minSplitShare is more than late bitmaps of an honest directory cost.
-	minSplitShare = 0.25
-	// unreviewedSplitBits come from the windows that open before an earlier one has been charged.
-	unreviewedSplitBits = 2.5
 
 	// minTimelyMargin is about how long a checkpoint needs from a typical node to nearly all others.
 	minTimelyMargin = 250 * time.Millisecond
@@ -35,56 +27,6 @@ const (
 	// arrivals at the two groups with a probability of at most a quarter.
 	missedAcceptanceBits = 0.25
 )
-
-// ChargeSplit charges the channel with tag for a tree that shows the side of splitCount splits by a late bitmap.
-// Its queued broadcasts are withheld once such splits alone would leave too few suspects.
-func (outbox *Outbox) ChargeSplit(tag message.Tag, splitCount float64) {
-	outbox.chargeChannel(tag, splitCount*evenSplitBits)
-	maxBits := math.Log2(float64(outbox.Roster.GetAnonymitySetSize())*roster.MaxNamedShare) - unreviewedSplitBits
-	for _, queued := range outbox.entries {
-		if queued.Receipt.Tag == tag && !queued.isFinal() && queued.burstCount == 0 && queued.isInAnonymousChannel() {
-			// The account of a closed channel is erased, and its broadcasts remain.
-			queued.splitBits += splitCount * evenSplitBits / float64(max(outbox.Roster.Parameters.GetMinCopyCount(), 1)) // A window's copies share their leaves.
-			queued.IsWithheld = queued.IsWithheld || queued.splitBits > maxBits
-			outbox.writer.isDirty = outbox.writer.isDirty || queued.IsWithheld
-		}
-	}
-}
-
-// RecordSplit takes the splitCount of each tree, cover included.
-func (outbox *Outbox) RecordSplit(splitCount float64) {
-	outbox.meanSplitShare += (splitCount - outbox.meanSplitShare) / splitSmoothingCount
-}
-
-// estimateSplitBits returns what the trees of one attempt will probably be charged. The tree that opens a window counts too.
-func (outbox *Outbox) estimateSplitBits() float64 {
-	return outbox.meanSplitShare * evenSplitBits * float64(1+outbox.Roster.Parameters.GetMaxCopyCount())
-}
-
-// chargeUnreviewedAttempts stands in for the charges of an earlier process's last attempts. It takes
-// their rounds to have been split like those of the channels' check.
-func (outbox *Outbox) chargeUnreviewedAttempts() {
-	if outbox.meanSplitShare >= minSplitShare {
-		for tag := range outbox.check.pendingTags {
-			outbox.ChargeSplit(tag, outbox.estimateSplitBits()/evenSplitBits)
-		}
-	}
-}
-
-// checkSplits returns a *BusyError if the channel's pending broadcasts will probably spend
-// its budget. Charges come seconds after an attempt, too late for what has been queued by then.
-func (outbox *Outbox) checkSplits(channel Channel) error {
-	attemptCount := 0.0
-	for _, queued := range outbox.entries {
-		if !queued.isFinal() && queued.phase != phaseReturned && queued.Receipt.Tag == channel.Tag {
-			attemptCount += float64(outbox.getBurstSize(queued))
-		}
-	}
-	if !channel.IsUnlimited && attemptCount*outbox.meanSplitShare >= minSplitShare && attemptCount*outbox.estimateSplitBits() >= outbox.getBalance(channel) {
-		return &BusyError{Reason: "the directory's lists of relays arrive late, so this channel sends few broadcasts at a time", RetryAfter: busyRetryDelay}
-	}
-	return nil
-}
 
 // tokenSplit is an interval in which nodes may have disagreed on whether bursts need tokens.
 type tokenSplit struct{ from, until clock.Local }

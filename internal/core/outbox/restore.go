@@ -19,10 +19,10 @@ import (
 
 // channelCheck is the state of that wait.
 type channelCheck struct {
-	// storedTags are those of the snapshot's open channels, and pendingTags those of its pending broadcasts.
-	storedTags, pendingTags map[message.Tag]bool
-	isFinished              bool
-	startedAt               clock.Local
+	// storedTags are those of the snapshot's open channels.
+	storedTags map[message.Tag]bool
+	isFinished bool
+	startedAt  clock.Local
 	// settledAt is when the last attempt of an earlier process has come back.
 	settledAt clock.Local
 	// hasGap: the search has skipped some positions. hasFork: it has found an unknown successor.
@@ -30,7 +30,7 @@ type channelCheck struct {
 }
 
 func (outbox *Outbox) beginChannelCheck(snapshot Snapshot, now, settledAt clock.Local) {
-	outbox.check = channelCheck{storedTags: map[message.Tag]bool{}, pendingTags: outbox.listPendingTags(), startedAt: now, settledAt: settledAt}
+	outbox.check = channelCheck{storedTags: map[message.Tag]bool{}, startedAt: now, settledAt: settledAt}
 	for _, channel := range snapshot.Channels {
 		switch {
 		case !channel.hasKey():
@@ -104,7 +104,6 @@ func (outbox *Outbox) advanceChannelCheck(now clock.Instant) {
 	}
 	outbox.detectPooledForks()
 	outbox.extendRestartOutage(now)
-	outbox.chargeUnreviewedAttempts()
 	check.isFinished, outbox.writer.isDirty = true, true
 }
 

@@ -48,7 +48,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkSplits(channel), outbox.checkCapacity(channel)); err != nil {
+	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkCapacity(channel)); err != nil {
 		return Receipt{}, err
 	}
 	if submission.Seed != nil && channel.Last.Sequence == 0 {

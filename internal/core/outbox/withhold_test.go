@@ -7,25 +7,6 @@ import (
 	"treecast/internal/core/outbox"
 )
 
-func TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds(t *testing.T) {
-	for splitCount, expected := range map[int]outbox.State{6: outbox.StatePending, 7: outbox.StateFailed} {
-		f := newMeteredFixture(t, 1000, 1000)
-		sent := f.submitMany(outbox.Submission{Payload: make([]byte, 4000), Channel: "a"}, 3)
-		f.runUntil(1)
-		for range splitCount {
-			f.ChargeSplit(sent[0].Tag(), 1)
-		}
-		f.runUntil(30)
-		f.assertState(sent[0], outbox.StatePending)
-		if f.assertState(sent[2], expected); expected == outbox.StateFailed {
-			if f.restart(); !f.HasWithheld() {
-				t.Error("a restart has ended the warning")
-			}
-			f.assertAttempts(sent[1])
-		}
-	}
-}
-
 func TestTreesThatReachTheLeavesAreBoundedOverALifetime(t *testing.T) {
 	f, conditions := newAnonymousFixture(t), ready
 	f.Roster.Parameters.MessageLifetimeHours, conditions.ArrivalProbability = 24, 1

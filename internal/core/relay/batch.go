@@ -31,6 +31,8 @@ type batch struct {
 	countByEdge map[edge]int
 	headerIDs   map[onion.HeaderID]struct{}
 	cells       []mixedCell
+	// auditors are the directories that have requested the report.
+	auditors []roster.Index
 }
 
 // edge is one duty of a parent.

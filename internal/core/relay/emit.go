@@ -33,16 +33,6 @@ type Content struct {
 	Successors []*message.Message
 }
 
-// Tree describes a tree that this node has emitted.
-type Tree struct {
-	Schedule *schedule.Schedule
-	// The relays after the delay layer are on duty in ReleaseRound, and the others in Round.
-	Round, ReleaseRound uint64
-	// Content is the message that the tree carries, or nil. Opened is the message whose
-	// window it opened without being one of its copies, or nil.
-	Content, Opened *message.Message
-}
-
 // emission is the state shared by the trees of one round.
 type emission struct {
 	*generation
@@ -77,24 +67,25 @@ func (relay *Relay) emitTrees(now clock.Instant, round uint64) {
 		relay.lanes = make([]lane, treeCount)
 	}
 	cells, eligibleShare := relay.buildPathProbe(generation, round, present.sampler), present.sampler.GetMeanEligibleShare()
+	cells = relay.addAuditProbes(present, absence, cells)
 	for index := range relay.lanes {
 		if index%treeRate == 0 {
 			relay.turn++
 		}
-		planned, opened := relay.planTree(present, &relay.lanes[index], Offer{EligibleShare: eligibleShare, Turn: relay.turn, Lane: index % treeRate})
+		planned := relay.planTree(present, &relay.lanes[index], Offer{EligibleShare: eligibleShare, Turn: relay.turn, Lane: index % treeRate})
 		cells = append(cells, relay.buildTree(present, planned)...)
-		relay.RecordTree(Tree{generation.schedule, round, planned.releaseRound, planned.content, opened})
+		relay.RecordTree(planned.content)
 		relay.Counters.Increment(counter.TreeEmitted)
 	}
 	relay.scheduleCells(now, slot, cells)
 }
 
-// planTree returns the route to which the next tree of sequence belongs, and Tree.Opened. It sets the times of offer.
-func (relay *Relay) planTree(present emission, sequence *lane, offer Offer) (*route, *message.Message) {
+// planTree returns the route to which the next tree of sequence belongs. It sets the times of offer.
+func (relay *Relay) planTree(present emission, sequence *lane, offer Offer) *route {
 	sequence.discardEnded(present)
 	cover := relay.planCover(present, sequence)
 	if reserved := findWindow(sequence.windows, present.round); reserved != nil {
-		return &reserved.route, nil
+		return &reserved.route
 	}
 	offer.ReleaseAt, offer.MergedReleaseAt = present.getReleaseTime(present.round), clock.Never
 	// The window is drawn for cover too, so that the work does not show a sender.
@@ -103,19 +94,18 @@ func (relay *Relay) planTree(present emission, sequence *lane, offer Offer) (*ro
 		offer.MergedReleaseAt = present.getReleaseTime(next.releaseRound)
 	}
 	content, leafLayer := relay.TakeContent(offer), present.Parameters.Fanout.LayerCount()
-	var opened *message.Message
 	if content.Message != nil && content.IsMerged {
 		next.content, next.successors, next.depth = content.Message, content.Successors, leafLayer
 		if sequence.windows = append(sequence.windows, next); next.hasRound(present.round) {
-			return &next.route, nil
+			return &next.route
 		}
-		opened, offer.MergedReleaseAt = content.Message, clock.Never
+		offer.MergedReleaseAt = clock.Never
 		content = relay.TakeContent(offer) // The tree is still free.
 	}
 	if content.Message == nil {
-		return cover, opened
+		return cover
 	}
-	return &route{content: content.Message, releaseRound: present.round, depth: leafLayer}, opened
+	return &route{content: content.Message, releaseRound: present.round, depth: leafLayer}
 }
 
 func (present emission) getReleaseTime(round uint64) clock.Local {

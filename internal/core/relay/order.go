@@ -20,6 +20,10 @@ type heldOrder struct {
 // HandlePathOrder keeps the monitor's order for a round that is about to begin.
 // A node holds one order for each round, which bounds what a corrupt directory can make it send.
 func (relay *Relay) HandlePathOrder(now clock.Network, from roster.Index, order *wire.PathOrder) {
+	if len(order.Path) == 0 {
+		relay.addAuditor(from, order.Round)
+		return
+	}
 	generation, present := relay.findGeneration(order.Round), relay.Schedule.GetRound(now)
 	if generation == nil || order.Round <= present || order.Round > present+availability.MaxOrderLeadRounds ||
 		len(order.Path) < generation.Parameters.GetFullLayerCount() ||
@@ -62,7 +66,33 @@ func (relay *Relay) buildPathProbe(generation *generation, round uint64, sampler
 	return []wire.AddressedPacket{generation.codec.BuildPathProbe(relay.Random, order.PathOrder, sampler.SampleChildren)}
 }
 
-// reportDuty tells the monitor which cells a batch has mixed.
+// addAuditProbes appends a directory's own probes to cells.
+func (relay *Relay) addAuditProbes(present emission, absence schedule.Absence, cells []wire.AddressedPacket) []wire.AddressedPacket {
+	if !relay.Availability.IsDirectory(relay.Self) {
+		return cells
+	}
+	var takenFirstHops []roster.Index
+	for _, cell := range cells {
+		takenFirstHops = append(takenFirstHops, cell.To)
+	}
+	for _, order := range relay.DrawAuditProbes(present.schedule, present.round, absence, takenFirstHops) {
+		relay.Counters.Increment(counter.PathProbeEmitted)
+		present.sampler.AvoidFirstHop(order.Path[0])
+		cells = append(cells, present.codec.BuildPathProbe(relay.Random, order, present.sampler.SampleChildren))
+	}
+	return cells
+}
+
+// addAuditor lets any directory learn what the monitor does of this node's duties in round.
+func (relay *Relay) addAuditor(auditor roster.Index, round uint64) {
+	for _, open := range relay.batches {
+		if open.round == round && relay.Availability.IsDirectory(auditor) && !slices.Contains(open.auditors, auditor) {
+			open.auditors = append(open.auditors, auditor)
+		}
+	}
+}
+
+// reportDuty tells the monitor and the auditors which cells a batch has mixed.
 func (relay *Relay) reportDuty(now clock.Local, closed *batch) {
 	if !relay.IsMixing() {
 		return
@@ -72,5 +102,9 @@ func (relay *Relay) reportDuty(now clock.Local, closed *batch) {
 		digests[index] = closed.cells[index].digest
 	}
 	slices.Sort(digests)
-	relay.Availability.AddReport(now, wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests})
+	report := wire.DutyReport{Round: closed.round, Layer: uint8(closed.layer), Digests: digests}
+	relay.Availability.AddReport(now, report)
+	for _, auditor := range closed.auditors {
+		relay.Output.SendPacket(auditor, wire.Packet{Heartbeat: &wire.Heartbeat{IsPortClosed: relay.Availability.IsPortClosed(), Reports: []wire.DutyReport{report}}})
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/csprng"
+	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -43,8 +44,10 @@ type Config struct {
 	Counters     *counter.Set
 	// TakeContent returns what a free tree carries.
 	TakeContent func(offer Offer) Content
-	// RecordTree is called for every tree, cover included.
-	RecordTree func(tree Tree)
+	// RecordTree is called for every tree, with nil for cover.
+	RecordTree func(content *message.Message)
+	// DrawAuditProbes is monitor.Auditor.DrawProbes. Only a directory needs it.
+	DrawAuditProbes func(duties *schedule.Schedule, round uint64, absence schedule.Absence, takenFirstHops []roster.Index) []*wire.PathOrder
 	// IsTimeProven reports whether a majority of the relays is known to have this node's network time.
 	IsTimeProven func() bool
 }

@@ -19,6 +19,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
+	"treecast/internal/testutil/chaintest"
 	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/rostertest"
 )
@@ -72,7 +73,7 @@ func (f *fixture) restart() {
 		Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(f.random), f.now),
 		Random:       f.random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
 		TakeContent:  func(relay.Offer) relay.Content { return relay.Content{} },
-		RecordTree:   func(relay.Tree) {},
+		RecordTree:   func(*message.Message) {},
 		IsTimeProven: func() bool { return !f.isCutOff },
 	})
 }
@@ -359,5 +360,25 @@ func TestOnlyTheDirectoryCanOrderAProbeAndOnlyOnePerRound(t *testing.T) {
 		if f.runUntil(f.Schedule.GetRoundStart(round + 3)); f.Counters[counter.PathProbeEmitted] != test.expectedCount {
 			t.Errorf("%s: emitted %d probes; expected %d", name, f.Counters[counter.PathProbeEmitted], test.expectedCount)
 		}
+	}
+}
+
+func TestOnlyADirectoryGetsTheReportsThatItRequests(t *testing.T) {
+	f := newFixture(t)
+	f.Availability.Epoch = chaintest.NewTerm(f.network.Operator, nil, 2).Epoch
+	for _, requester := range []roster.Index{1, 2, 2} {
+		f.HandlePathOrder(f.getInstant().Network, requester, &wire.PathOrder{Round: round})
+	}
+	var countsByReceiver [relayCount]int
+	for ; f.now <= clock.Local(f.Schedule.GetRoundStart(round+3)); f.now = f.NextTick(f.getInstant()) {
+		f.Tick(f.getInstant(), true)
+		for _, sent := range f.Output.Take().Packets {
+			if sent.Packet.Heartbeat != nil {
+				countsByReceiver[sent.To]++
+			}
+		}
+	}
+	if countsByReceiver[1] != 0 || countsByReceiver[2] != leafLayer {
+		t.Errorf("the reports by receiver are %v; expected none for member 1, and one per layer for member 2", countsByReceiver)
 	}
 }

@@ -64,7 +64,7 @@ func newMergeNetwork(t *testing.T) *mergeNetwork {
 			Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(random), 0),
 			Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
 			TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
-			RecordTree:  func(relay.Tree) {},
+			RecordTree:  func(*message.Message) {},
 		}))
 	}
 	sender := network.relays[0]
@@ -83,10 +83,11 @@ func (network *mergeNetwork) takeContent(offer relay.Offer) relay.Content {
 	return content
 }
 
-func (network *mergeNetwork) recordTree(tree relay.Tree) {
-	network.treeRounds = append(network.treeRounds, tree.Round)
-	if tree.Content != nil {
-		network.copyRounds = append(network.copyRounds, tree.Round)
+func (network *mergeNetwork) recordTree(content *message.Message) {
+	round := network.relays[0].Schedule.GetRound(network.now)
+	network.treeRounds = append(network.treeRounds, round)
+	if content != nil {
+		network.copyRounds = append(network.copyRounds, round)
 	}
 }
 

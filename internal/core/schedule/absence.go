@@ -51,6 +51,25 @@ func (absence Absence) CountAbsent() (count int) {
 	return count
 }
 
+// CountAbsentRelays is CountAbsent without the bits that a corrupt monitor has set for other members.
+func (absence Absence) CountAbsentRelays(members *roster.Roster) (count int) {
+	for rank := range members.RelayCount() {
+		if absence.Contains(members.Relay(rank)) {
+			count++
+		}
+	}
+	return count
+}
+
+// Intersect returns the members that are in both absence and other.
+func (absence Absence) Intersect(other Absence) Absence {
+	common := make(Absence, len(absence))
+	for index, value := range absence {
+		common[index] = value & other.getByte(index)
+	}
+	return common
+}
+
 func (absence Absence) getByte(index int) byte {
 	if index < len(absence) {
 		return absence[index]

@@ -27,7 +27,7 @@ type Sampler struct {
 
 // NewSampler returns a Sampler that avoids the relays in absence.
 func (schedule *Schedule) NewSampler(random *rand.Rand, round uint64, sender roster.Index, absence Absence) *Sampler {
-	if schedule.members.Parameters.MergeLayer != 0 {
+	if schedule.members.Parameters.MergeLayer != 0 && absence != nil {
 		// Otherwise the time for this would show when a window first reaches into the next epoch.
 		schedule.prepareRing(round+epochRoundCount, absence)
 	}

@@ -52,6 +52,9 @@ func New(members *roster.Roster) *Schedule {
 	return schedule
 }
 
+// Roster returns the roster of the schedule.
+func (schedule *Schedule) Roster() *roster.Roster { return schedule.members }
+
 // EnableCache speeds up a caller with very many queries, for 4 KiB at 50,000 relays.
 func (schedule *Schedule) EnableCache() {
 	schedule.order.masks = make([]uint32, feistelRoundCount<<schedule.order.halfBits)

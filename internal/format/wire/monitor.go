@@ -46,7 +46,7 @@ type PathOrder struct {
 	Delay uint8
 	// Seed determines the body keys.
 	Seed [pathSeedSize]byte
-	// Path has one relay per layer.
+	// Path has one relay per layer. If it is empty, a directory only requests the DutyReport of Round.
 	Path []roster.Index
 }
 

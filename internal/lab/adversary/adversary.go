@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/core/node"
@@ -59,6 +60,8 @@ type Adversary struct {
 	newBehavior func(colluder *Colluder) Behavior
 	// splitBitmaps holds, by round, what a splitDirectory has signed some rounds earlier.
 	splitBitmaps sync.Map
+	// stolenConfig is that of a second directory under adversary.stolen_directory_key.
+	stolenConfig atomic.Pointer[node.Config]
 	// sharedKeys holds a *sharedKey by colluder.
 	sharedKeys sync.Map
 	suspects   *suspectTable
@@ -87,6 +90,12 @@ func (adversary *Adversary) createBehavior(colluder *Colluder) Behavior {
 	if slices.Contains(adversary.Directories, colluder.Node.Self) {
 		return &usurper{Behavior: directoryBehaviors[adversary.Settings.DirectoryBehavior](colluder), directory: colluder}
 	}
+	if adversary.isDecoy(colluder.Node.Self) {
+		return newDropper(colluder)
+	}
+	if adversary.Settings.DirectoryDecoyShare > 0 {
+		return auditFramer{adversary.newBehavior(colluder), adversary}
+	}
 	return adversary.newBehavior(colluder)
 }
 
@@ -94,9 +103,14 @@ func (adversary *Adversary) createBehavior(colluder *Colluder) Behavior {
 // around that of a corrupt directory, and any other core unchanged except under split. It is safe for concurrent use.
 func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Core {
 	isDirectory, isSplit := config.Roster.Member(config.Self).IsDirectory, adversary.Settings.Behavior == scenario.BehaviorSplit
+	if adversary.Settings.HasStolenDirectoryKey && slices.Index(adversary.Directories, config.Self) == 1 {
+		adversary.stolenConfig.Store(&config)
+	}
 	switch {
 	case isDirectory && isSplit:
-		return &splitDirectory{corruptDirectory: corruptDirectory{core, adversary}, config: config, duties: schedule.New(config.Roster)}
+		return newSplitDirectory(corruptDirectory{core, adversary}, config)
+	case isDirectory && adversary.Settings.HasCorruptDirectory && adversary.Settings.DirectoryDecoyShare > 0:
+		return &decoyDirectory{splitDirectory: newSplitDirectory(corruptDirectory{core, adversary}, config)}
 	case isSplit && !adversary.IsColluder[config.Self]:
 		return &splitTarget{Core: core, adversary: adversary, timetable: schedule.NewTimetable(config.Roster.Parameters)}
 	case isDirectory && adversary.Settings.HasCorruptDirectory:

@@ -2,12 +2,15 @@ package adversary
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
@@ -17,13 +20,16 @@ import (
 // Under the behavior split, a corrupt directory signs a bitmap for every round. Colluders
 // give it to one in adversary.count of their neighbors at the instant at which that round
 // starts, so the others get it too late. It and its predecessor leave out different leaves and
-// parents of leaves, so a message's route shows which one its sender had.
+// parents of leaves, so a message's route shows which one its sender had. Without a stolen key for the second
+// signature, the directory proposes each bitmap to one other directory, around the last instant at which that accepts it.
 const (
 	defaultSplitDivisor = 2
 	// markedShare of the last two pools and the offline relays are within the fault bound.
 	markedShare = 0.25
 	// splitLead covers a link's delay.
 	splitLead = 400 * time.Millisecond
+	// proposalLead is the delay of a typical link.
+	proposalLead = 60 * time.Millisecond
 	// signingLead skips the seconds for which the directory has published bitmaps.
 	signingLead = 5600 * time.Millisecond
 	// splitHopSuccess asks for the largest bursts.
@@ -31,9 +37,10 @@ const (
 )
 
 func (adversary *Adversary) getSplitBitmap(round uint64) []byte {
-	stored, _ := adversary.splitBitmaps.Load(round)
-	encoded, _ := stored.([]byte)
-	return encoded
+	if stored, exists := adversary.splitBitmaps.Load(round); exists {
+		return stored.(*availability.Bitmap).Bytes()
+	}
+	return nil
 }
 
 // splitDirectory publishes no bitmap from adversary.start_s on, and signs for the splitters.
@@ -42,8 +49,20 @@ type splitDirectory struct {
 	config   node.Config
 	duties   *schedule.Schedule
 	isSilent bool
-	// credential is the latest checkpoint that has named this directory as the monitor.
-	credential availability.Credential
+	heardAt  map[roster.Index]clock.Local
+	// directoryLinks has the newest link to each other directory.
+	directoryLinks map[roster.Index]wire.LinkID
+	// proposals are in the order of activation, and the first is due at proposeAt.
+	proposals []*availability.Bitmap
+	proposeAt clock.Local
+	frames    []wire.AddressedFrame
+}
+
+func newSplitDirectory(wrapped corruptDirectory, config node.Config) *splitDirectory {
+	return &splitDirectory{
+		corruptDirectory: wrapped, config: config, duties: schedule.New(config.Roster),
+		heardAt: map[roster.Index]clock.Local{}, directoryLinks: map[roster.Index]wire.LinkID{},
+	}
 }
 
 func (directory *splitDirectory) HandleRoster(now clock.Local, next *roster.Roster, headerCipher onion.HeaderCipher) error {
@@ -60,28 +79,67 @@ func (directory *splitDirectory) Tick(now clock.Local) {
 	if directory.isSilent = directory.isSilent || status.HasBitmap && directory.adversary.hasStarted(directory.config.Self, now); !directory.isSilent {
 		return
 	}
-	if head := status.Chain.HeadCheckpoint; head != nil && head.Monitor == directory.config.Self {
-		directory.credential = availability.NewCredential(head)
-	}
 	round := directory.duties.GetRound(status.Time.Network.Add(signingLead))
 	// Two bitmaps of one second would prove the directory corrupt.
 	getSecond := func(round uint64) clock.Network {
 		return directory.duties.GetRoundStart(round) / clock.Network(time.Second)
 	}
 	if getSecond(round) != getSecond(round-1) && directory.adversary.getSplitBitmap(round) == nil {
-		directory.adversary.splitBitmaps.Store(round, directory.signBitmap(round, status.Absence))
+		bitmap := directory.signBitmap(directory.buildFindings(now, status.Chain.Epoch.ID()), round)
+		if stolen := directory.adversary.stolenConfig.Load(); stolen != nil {
+			bitmap = bitmap.Countersign(stolen.Roster, stolen.Self, stolen.Identity, 0)
+		} else {
+			directory.proposals = append(directory.proposals, bitmap)
+		}
+		directory.adversary.splitBitmaps.Store(round, bitmap)
+	}
+	directory.sendProposals(status.Time)
+}
+
+func (directory *splitDirectory) sendProposals(now clock.Instant) {
+	for ; len(directory.proposals) > 0; directory.proposals = directory.proposals[1:] {
+		proposal := directory.proposals[0]
+		if directory.proposeAt = now.ToLocal(proposal.GetActivation().Add(-availability.MaxSpreadDuration - proposalLead)); now.Local < directory.proposeAt {
+			return
+		}
+		if links := slices.Sorted(maps.Values(directory.directoryLinks)); len(links) > 0 {
+			directory.frames = append(directory.frames, wire.AddressedFrame{Link: links[proposal.Serial()%uint64(len(links))], Frame: &wire.Frame{Bitmap: proposal.Bytes()}})
+		}
 	}
 }
 
-func (directory *splitDirectory) signBitmap(round uint64, offline schedule.Absence) []byte {
-	members := directory.config.Roster
-	findings := availability.Findings{IssuedAt: directory.duties.GetRoundStart(round).Add(-availability.ActivationDelay), HopSuccess: splitHopSuccess}
-	findings.Credential = directory.credential
-	for member := range roster.Index(members.MemberCount()) {
-		if offline.Contains(member) {
+func (directory *splitDirectory) NextTick() clock.Local {
+	if len(directory.proposals) == 0 {
+		return directory.Core.NextTick()
+	}
+	return min(directory.Core.NextTick(), directory.proposeAt)
+}
+
+func (directory *splitDirectory) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
+	if slices.Contains(directory.adversary.Directories, peer) {
+		directory.directoryLinks[peer] = link
+	}
+	directory.Core.HandleLinkUp(now, link, peer, isOutbound)
+}
+
+func (directory *splitDirectory) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	directory.heardAt[from] = now
+	directory.corruptDirectory.HandlePacket(now, from, packet)
+}
+
+func (directory *splitDirectory) buildFindings(now clock.Local, epoch chain.EpochID) availability.Findings {
+	findings := availability.Findings{Epoch: epoch, Signer: directory.config.Self, AuditLevel: availability.MaxAuditLevel}
+	for member := range roster.Index(directory.config.Roster.MemberCount()) {
+		if now.Sub(directory.heardAt[member]) > 2*availability.HeartbeatInterval && member != findings.Signer {
 			findings.Absent = append(findings.Absent, member)
 		}
 	}
+	return findings
+}
+
+func (directory *splitDirectory) signBitmap(findings availability.Findings, round uint64) *availability.Bitmap {
+	members := directory.config.Roster
+	findings.IssuedAt, findings.HopSuccess = directory.duties.GetRoundStart(round).Add(-availability.ActivationDelay), splitHopSuccess
 	// It is the new bitmap in this round, and the old one in the next.
 	for age := range uint64(2) {
 		layerCount := members.Parameters.Fanout.LayerCount()
@@ -93,18 +151,14 @@ func (directory *splitDirectory) signBitmap(round uint64, offline schedule.Absen
 			}
 		}
 	}
-	return availability.SignBitmap(members, directory.config.Identity, findings).Bytes()
-}
-
-// HandleFrame hides the split bitmaps from the core, whose own would conflict with them.
-func (directory *splitDirectory) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
-	directory.Core.HandleFrame(now, link, removeBitmap(frame))
+	return availability.SignBitmap(members, directory.config.Identity, findings)
 }
 
 func (directory *splitDirectory) TakeActions() node.Actions {
 	actions := directory.Core.TakeActions()
 	if directory.isSilent {
 		removeBitmaps(&actions)
+		actions.Frames, directory.frames = append(actions.Frames, directory.frames...), nil
 	}
 	return actions
 }
@@ -155,7 +209,8 @@ func (target *splitTarget) HandleFrame(now clock.Local, link wire.LinkID, frame 
 	}
 	if bitmap, err := availability.ParseUnverified(frame.Bitmap); err == nil {
 		round := target.timetable.GetRound(bitmap.GetActivation()-1) + 1
-		if start := target.timetable.GetRoundStart(round); target.adversary.getSplitBitmap(round) != nil && start.Sub(target.GetStatus(now).Time.Network) > splitLead/8 {
+		start := target.timetable.GetRoundStart(round)
+		if lead := start.Sub(target.GetStatus(now).Time.Network); target.adversary.getSplitBitmap(round) != nil && lead > splitLead/8 && lead < 2*splitLead {
 			target.held, target.heldUntil = wire.AddressedFrame{Link: link, Frame: &wire.Frame{Bitmap: frame.Bitmap}}, start
 			frame = removeBitmap(frame)
 		}

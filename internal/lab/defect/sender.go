@@ -115,7 +115,7 @@ func newRepeater(wrapped node.Core, config node.Config) node.Core {
 		Roster: config.Roster, Schedule: schedule.New(config.Roster), Self: config.Self, HeaderCipher: config.HeaderCipher, Random: random,
 		Availability: availability.NewTracker(availability.Config{Roster: config.Roster, Self: config.Self, Output: &core.output}, rand.New(random), 0),
 		Uplink:       uplink.NewBudget(config.UploadMbitPerSecond), Output: &core.output, Counters: &counter.Set{},
-		TakeContent: core.takeContent, RecordTree: func(relay.Tree) {}, IsTimeProven: func() bool { return true },
+		TakeContent: core.takeContent, RecordTree: func(*message.Message) {}, IsTimeProven: func() bool { return true },
 	})
 	return core
 }

@@ -11,8 +11,7 @@ import (
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
-		"late-acceptance-in-a-minority.toml":  "late-acceptance-in-a-minority",
-		"split-bitmaps-fail-queued-tips.toml": "split-bitmaps-fail-queued-tips",
+		"late-acceptance-in-a-minority.toml": "late-acceptance-in-a-minority",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()

@@ -129,6 +129,10 @@ type Adversary struct {
 	// honest relays as offline.
 	HasCorruptDirectory  bool    `toml:"corrupt_directory"`
 	DirectoryVictimShare float64 `toml:"directory_victim_share"`
+	// DirectoryDecoyShare of the colluders drop everything, whatever Behavior is. A corrupt directory leaves them out.
+	DirectoryDecoyShare float64 `toml:"directory_decoy_share,omitempty"`
+	// HasStolenDirectoryKey gives BehaviorSplit the key of a second directory, which is beyond the threat model.
+	HasStolenDirectoryKey bool `toml:"stolen_directory_key,omitempty"`
 	// DirectoryBehavior, if not empty, makes the last directory one more colluder, with this behavior.
 	DirectoryBehavior string `toml:"directory_behavior"`
 }

@@ -133,6 +133,7 @@ func (v *validator) checkEnvironment(scenario *Scenario) {
 	checkNumber(v, "adversary.start_s", adversary.Start, 0, maxSeconds)
 	checkNumber(v, "adversary.probability", adversary.Probability, 0, 1)
 	checkNumber(v, "adversary.directory_victim_share", adversary.DirectoryVictimShare, 0, 1)
+	checkNumber(v, "adversary.directory_decoy_share", adversary.DirectoryDecoyShare, 0, 1)
 	checkNumber(v, "adversary.delay_ms", adversary.Delay, 0, maxMilliseconds)
 	checkNumber(v, "adversary.count", adversary.Count, 0, roster.MaxMemberCount)
 	checkNumber(v, "control.failed_bursts", scenario.Control.FailedBurstCount, 0, math.MaxUint8)

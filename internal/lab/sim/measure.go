@@ -36,6 +36,9 @@ func (peer *peer) countBytes(total *uint64, size int) {
 }
 
 func (peer *peer) countPacket(packet wire.Packet) {
+	if order := packet.PathOrder; order != nil && len(order.Path) == 0 {
+		peer.countReportRequest(order.Round)
+	}
 	if peer.isMeasuring() {
 		peer.traffic.PacketCount++
 	}

@@ -159,9 +159,6 @@ func TestPaceFollowsTheLoadAndTheDirectory(t *testing.T) {
 			t.Errorf("%d trees in the 5 s from second %d; expected quiet to be %t", treeCount, period.firstSecond, period.isQuiet)
 		}
 	}
-	if splitCount := run.Counters[counter.TreeSplit]; splitCount > 0 {
-		t.Errorf("%d trees were charged as split; expected 0", splitCount)
-	}
 	for second, status := range run.statuses[:170] {
 		absentCount := len(slices.DeleteFunc(slices.Clone(status.Absence), func(bits byte) bool { return bits == 0 }))
 		if absentCount > 0 || status.HopSuccess < 0.99 {

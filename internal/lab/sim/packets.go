@@ -108,7 +108,7 @@ func (peer *peer) receivePacket(arrival *event) {
 		peer.countMergedCopy(arrival.from, arrival.packet.Cell)
 		peer.observeLeafCell(arrival.packet.Cell)
 	}
-	if order := arrival.packet.PathOrder; order != nil {
+	if order := arrival.packet.PathOrder; order != nil && len(order.Path) > 0 {
 		peer.emission.orderedRounds[order.Round%uint64(len(peer.emission.orderedRounds))] = order.Round
 	}
 	peer.core.HandlePacket(peer.getLocalTime(), arrival.from, arrival.packet)

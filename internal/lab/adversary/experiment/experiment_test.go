@@ -91,6 +91,14 @@ func TestPositiveControls(t *testing.T) {
 	}
 }
 
+func TestOneDirectoryCannotSplitTheViews(t *testing.T) {
+	t.Parallel()
+	_, report, _ := simulate(t, "split-views", 1, func(edited *scenario.Scenario) { edited.Adversary.HasStolenDirectoryKey = false })
+	if shares := report.NamedShareDetails.ByEstimator; shares["split_view"].Share > shares["missed_attempt"].Share {
+		t.Errorf("split_view named %s; expected at most the %s of missed_attempt", shares["split_view"], shares["missed_attempt"])
+	}
+}
+
 // One run of this control has about 75 channels, which are too few for significance.
 func TestShortLateAcceptanceControlOverPooledSeeds(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,121 @@
+package monitor_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/monitor"
+	"treecast/internal/core/schedule"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/rostertest"
+)
+
+// population assigns roles by a member's percentile, which is its index modulo 100. The first 20 collude.
+type population struct {
+	// The first absentColluderCount percentiles are left out, and forward nothing. So do the last offlineCount
+	// and brokenCount, and the first victimCount honest ones are left out although they work.
+	absentColluderCount, offlineCount, brokenCount, victimCount roster.Index
+	// hasClosedPorts: the broken relays report a closed port. losesProbes: no probe leaves the auditor.
+	hasClosedPorts, losesProbes bool
+}
+
+func (roles population) buildAbsence(memberCount int) schedule.Absence {
+	absence := make(schedule.Absence, memberCount/8)
+	for member := range roster.Index(memberCount) {
+		if percentile := member % 100; percentile < roles.absentColluderCount || percentile-20 < roles.victimCount || percentile >= 100-roles.offlineCount-roles.brokenCount {
+			absence[member/8] |= 1 << (member % 8)
+		}
+	}
+	return absence
+}
+
+// reportProbe lets colluders frame: they forward as first hops, confirm and drop as parents, and deny as children.
+func (roles population) reportProbe(auditor *monitor.Auditor, order *wire.PathOrder) {
+	hasArrived := !roles.losesProbes
+	for index, relay := range order.Path {
+		isColluder, isOffline, isFaulty := relay%100 < 20, relay%100 >= 100-roles.offlineCount, relay%100 >= 100-roles.offlineCount-roles.brokenCount
+		report := wire.DutyReport{Round: order.Round, Layer: uint8(index + 1)}
+		if hasArrived && (!isColluder || index < 3) {
+			report.Digests = []wire.KeyDigest{onion.ComputePathDigest(order, index+1)}
+		}
+		if !isOffline {
+			auditor.HandleHeartbeat(relay, &wire.Heartbeat{IsPortClosed: isFaulty && roles.hasClosedPorts, Reports: []wire.DutyReport{report}})
+		}
+		hasArrived = hasArrived && !isFaulty && (!isColluder || index == 0 && relay%100 >= roles.absentColluderCount)
+	}
+}
+
+// runAudit returns the level after each of roundCount rounds from firstRound on.
+func (roles population) runAudit(auditor *monitor.Auditor, duties *schedule.Schedule, firstRound, roundCount int) (levels []availability.AuditLevel) {
+	absence := roles.buildAbsence(duties.Roster().MemberCount())
+	for round := firstRound; round < firstRound+roundCount; round++ {
+		for _, order := range auditor.DrawProbes(duties, uint64(round), absence, nil) {
+			roles.reportProbe(auditor, order)
+		}
+		auditor.Output.Take()
+		levels = append(levels, auditor.GetLevel(absence))
+	}
+	return levels
+}
+
+func newAuditor() *monitor.Auditor {
+	return &monitor.Auditor{Self: 55, Random: rand.NewChaCha8([32]byte{}), Output: &wire.Output{}}
+}
+
+func newLargeSchedule(t *testing.T, memberCount int) *schedule.Schedule {
+	duties := schedule.New(rostertest.NewNetwork(t, memberCount, nil).Roster)
+	duties.EnableCache()
+	return duties
+}
+
+func TestAuditLevelStaysBelowTheShareOfAbsentColluders(t *testing.T) {
+	t.Parallel()
+	const roundCount, settledRound = 3000, 50
+	for _, memberCount := range []int{1000, 4000} {
+		duties := newLargeSchedule(t, memberCount)
+		for name, test := range map[string]struct {
+			population
+			minLevel availability.AuditLevel
+		}{
+			"all colluders drop":           {population{absentColluderCount: 20, offlineCount: 10}, 2},
+			"half of them drop":            {population{absentColluderCount: 10, offlineCount: 10}, 0},
+			"only honest relays":           {population{victimCount: 20, offlineCount: 15}, 0},
+			"droppers hide honest relays":  {population{absentColluderCount: 7, victimCount: 13, offlineCount: 15}, 0},
+			"fewer droppers hide them":     {population{absentColluderCount: 2, victimCount: 18, offlineCount: 15}, 0},
+			"many relays are offline":      {population{offlineCount: 35}, 0},
+			"faulty relays are online":     {population{brokenCount: 15, victimCount: 5}, 0},
+			"many ports are closed":        {population{brokenCount: 30, hasClosedPorts: true}, 0},
+			"the auditor's cells are lost": {population{victimCount: 25, offlineCount: 10, losesProbes: true}, 0},
+		} {
+			var countsByLevel [availability.MaxAuditLevel + 1]int
+			wrongCount := 0
+			for round, level := range test.runAudit(newAuditor(), duties, 1000, roundCount) {
+				if countsByLevel[level]++; float64(level)*availability.AuditLevelShare > float64(test.absentColluderCount)/20 || round >= settledRound && level < test.minLevel {
+					wrongCount++
+				}
+			}
+			if t.Logf("%d members, %s: the rounds by level are %v", memberCount, name, countsByLevel); wrongCount > roundCount/100 {
+				t.Errorf("%d members, %s: %d rounds have a wrong level; expected at most 1%%", memberCount, name, wrongCount)
+			}
+		}
+	}
+}
+
+func TestAuditDoesNotCoverColludersThatHaveReturned(t *testing.T) {
+	duties, droppers, victims := newLargeSchedule(t, 1000), population{absentColluderCount: 20, offlineCount: 10}, population{victimCount: 20, offlineCount: 10}
+	for _, isMissed := range []bool{false, true} {
+		auditor := newAuditor()
+		if levels := droppers.runAudit(auditor, duties, 1000, 100); levels[19] != 0 || levels[99] != availability.MaxAuditLevel || auditor.GetLevel(victims.buildAbsence(1000)) != 0 {
+			t.Fatalf("the levels are %v; expected 0 for a sweep of the first pool, then the highest, and 0 for other relays", levels)
+		}
+		if !isMissed {
+			victims.runAudit(auditor, duties, 1100, 20)
+		}
+		if level := droppers.runAudit(auditor, duties, 1120, 1)[0]; level != 0 {
+			t.Errorf("the level is %d after 20 rounds with colluders in the pools, which the auditor has missed: %t; expected 0", level, isMissed)
+		}
+	}
+}
