@@ -99,6 +99,7 @@ The [bugs](bugs/README.md) have an index of their own.
 
 - [Fault tests of the checkpoints on real processes](checkpoint-fault-tests.md)
 - [Excluding relays by their disputes](disputes.md)
+- [Countersigned bitmaps, and audits of the relays that they leave out](countersigned-bitmaps.md)
 - [How many nodes a real host carries](host-capacity.md)
 - [One harness for real processes](one-test-harness.md)
 - [Open leads](open-leads.md)

@@ -1,5 +1,7 @@
 # A directory that times its bitmaps
 
+[A second signature](countersigned-bitmaps.md) has replaced the charges of this entry. The poll remains.
+
 ## Problem
 
 Senders sample from the bitmap that they hold when a round starts. A corrupt directory can give a bitmap to half of the nodes just in

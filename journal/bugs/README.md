@@ -452,7 +452,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A restored snapshot reused a serial and readmitted a revoked member](snapshot-undoes-revocation.md)
 - [A snapshot that no roster contradicts revives cancelled invitations](snapshot-without-evidence.md)
 - [Liars near the fault bound gave new relays a needless gap](spaced-liars-outvote-new-relays.md)
-- [Late bitmaps make the queued tips of a channel fail](split-bitmaps-fail-queued-tips.md)
+- [Late bitmaps made the queued tips of a channel fail](split-bitmaps-fail-queued-tips.md)
 - [Split rounds kept revealing a channel's sender after its budget was spent](split-rounds-expose-queued-tips.md)
 - [A dead directory's last bitmap stopped senders for a day](stale-bitmap-stops-senders.md)
 - [In a quiet network, a crash could end channels without a cause](stale-checkpoint-ends-channel.md)

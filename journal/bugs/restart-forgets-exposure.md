@@ -6,6 +6,6 @@ Independent tests of the outbox suspected both from reading, and unit tests conf
 
 **Fix.** Version 4 of the outbox stores both. A tip that gets one burst an hour waits for a uniform part of an hour after a restart.
 
-**Tests.** `TestRetriedOneShotBroadcastStaysInWindowsAfterARestart`, `TestRestartsGiveABroadcastWithManyArrivalsFewBursts` and `TestQueuedBroadcastsAreWithheldOnlyAfterManySplitRounds`. Neither case ran on real processes.
+**Tests.** `TestRetriedOneShotBroadcastStaysInWindowsAfterARestart` and `TestRestartsGiveABroadcastWithManyArrivalsFewBursts`. Neither case ran on real processes.
 
 **Cost.** From 1,000 members on, each retry writes the outbox.

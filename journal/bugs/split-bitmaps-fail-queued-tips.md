@@ -1,12 +1,10 @@
-# Late bitmaps make the queued tips of a channel fail
+# Late bitmaps made the queued tips of a channel fail
 
 Found by the random fault schedule 3164.
 
-**Open.** Under the behavior `split`, each attempt reveals something about its sender. Once a channel has spent its budget, the desk withholds its queued tips, which fail with the warning `broadcast_withheld`.
-That follows the design, and no accepted tip is lost. But a corrupt monitor thereby decides that tips fail, so `require_recovery` keeps reporting it.
+Under the behavior `split`, each attempt revealed something about its sender. Once a channel had spent its budget, the desk withheld its queued tips, so a corrupt monitor decided that tips fail.
+Replacing a monitor after 6 late bitmaps did not suffice: 5 of 9 seeds still failed.
 
-The directories now replace a monitor once 6 of its last 16 bitmaps were late. That lets the original schedule pass, but the first six can still spend a budget: 5 of 9 seeds fail, against 7 before.
+**Fix.** A bitmap needs a [second directory's signature](../countersigned-bitmaps.md), so one directory cannot split a round, and no tip is withheld for that.
 
-Left to try: keep the tips pending until another monitor has taken over. Their release might then show which desks had received the late bitmaps.
-
-Expected failure: `TestOpenSchedulesKeepThePromises`.
+**Tests.** The schedule `split-bitmaps-fail-queued-tips`, and `TestOneDirectoryCannotSplitTheViews`.

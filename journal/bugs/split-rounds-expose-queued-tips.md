@@ -1,5 +1,7 @@
 # Split rounds kept revealing a channel's sender after its budget was spent
 
+[Countersigned bitmaps](../countersigned-bitmaps.md) have since replaced these fixes and their tests.
+
 Reading the code found two ways in which a directory that [times its bitmaps](../bitmap-timing.md) gains more than the one bit that ends a channel.
 
 | Way | Fix | Test |

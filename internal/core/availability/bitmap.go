@@ -48,6 +48,12 @@ const (
 	AuditLevelShare            = 0.125
 )
 
+// Credit takes the share of the relays that senders sample. It returns the share at which
+// colluders would be as large a part of the pools if only honest relays were left out.
+func (level AuditLevel) Credit(eligibleShare float64) float64 {
+	return min(eligibleShare/(1-float64(level)*AuditLevelShare), 1)
+}
+
 // Bitmap is a verified list of absent relays. It is immutable.
 type Bitmap struct{ encoded []byte }
 
@@ -128,12 +134,6 @@ func (bitmap *Bitmap) AuditLevel() AuditLevel {
 		return 0
 	}
 	return AuditLevel(bitmap.encoded[len(bitmap.getFindings())])
-}
-
-// CreditAudit takes the share of the relays that senders sample under bitmap, which may be nil. It returns the
-// share at which colluders would be as large a part of the pools if only honest relays were left out.
-func (bitmap *Bitmap) CreditAudit(eligibleShare float64) float64 {
-	return min(eligibleShare/(1-float64(bitmap.AuditLevel())*AuditLevelShare), 1)
 }
 
 // GetActivation returns the time from which senders use the bitmap.

@@ -60,7 +60,7 @@ func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bo
 	if !outbox.isAnonymous(sent) || !sent.isInAnonymousChannel() {
 		return false
 	}
-	cost := outbox.Roster.GetChannelBudget().GetCost(outbox.conditions.Bitmap.CreditAudit(offer.EligibleShare))
+	cost := outbox.Roster.GetChannelBudget().GetCost(outbox.conditions.Bitmap.AuditLevel().Credit(offer.EligibleShare))
 	bits := cost.RetryBits
 	if sent.prepaidBits != 0 { // A corrupt monitor can leave out more of this round's pools than of all relays.
 		bits, sent.prepaidBits = cost.FirstBits-sent.prepaidBits, 0
@@ -83,7 +83,7 @@ func (outbox *Outbox) getPresentCost() roster.Cost {
 // Senders ignore a list that is much longer than the limit.
 func (outbox *Outbox) getAbsentShare() float64 {
 	absentShare := float64(outbox.conditions.Bitmap.Absence().CountAbsent()) / float64(outbox.Roster.RelayCount())
-	return 1 - outbox.conditions.Bitmap.CreditAudit(1-min(absentShare, schedule.ComputeAbsenceLimit(outbox.Roster)))
+	return 1 - outbox.conditions.Bitmap.AuditLevel().Credit(1-min(absentShare, schedule.ComputeAbsenceLimit(outbox.Roster)))
 }
 
 func (outbox *Outbox) countReserved(channel Channel) int {

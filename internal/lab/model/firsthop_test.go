@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/format/roster"
 )
 
@@ -124,18 +125,20 @@ func TestPosteriorSumsToOneUnderEveryPolicy(t *testing.T) {
 // The lengths are those that a node's account pays for, by the pace and by the share of relays that a corrupt monitor leaves out.
 func TestChannelBudgetKeepsThePromiseAtEveryPaceAndOverSmallPools(t *testing.T) {
 	for _, peerCount := range []int{1000, 50_000} {
-		for _, leftOutShare := range []float64{0, 0.1, 0.2, 0.35} {
-			t.Run(fmt.Sprint(peerCount, " peers without ", leftOutShare), func(t *testing.T) {
+		for leftOutShare, level := range map[float64]availability.AuditLevel{0: 0, 0.1: 0, 0.2: 0, 0.35: 0, 0.25: 1, 0.33: 2, 0.42: 3} {
+			t.Run(fmt.Sprint(peerCount, " peers without ", leftOutShare, " at audit level ", level), func(t *testing.T) {
 				t.Parallel()
 				design := newPromisedDesign(roster.NewDefaultParameters(peerCount), peerCount)
 				design.Network.OfflineShare, design.Network.ExcludedShare = leftOutShare, 1
+				design.Network.AdversaryShare *= 1 - float64(level)*availability.AuditLevelShare
 				budget, channels := design.Parameters.NewChannelBudget(peerCount, 1), NewChannelModel(design, 40_000, 1)
-				cost, refined := budget.GetCost(1-leftOutShare), NewChannelModel(design, 400_000, 2)
+				cost, refined := budget.GetCost(level.Credit(1-leftOutShare)), NewChannelModel(design, 400_000, 2)
 				for _, attack := range channels.attacks {
 					for _, uptimeBits := range []float64{0, roster.SlowUptimeBits / 3, roster.SlowUptimeBits, 3 * roster.SlowUptimeBits} {
 						bits := cost.FirstBits + (attack.ComputeMeanAttemptCount()-1)*cost.RetryBits + uptimeBits
 						length := min(1+int((budget.Bits-roster.SlowUptimeBits-cost.FirstBits)/bits), int(budget.MaxLength))
 						onlineShare := math.Exp2(-roster.SlowUptimeBits - float64(length-1)*uptimeBits)
+						onlineShare *= (1 - roster.ColluderShare) / (1 - design.Network.AdversaryShare) // The absent colluders are no suspects.
 						named := combineEstimates(attack.SampleNamedShare(length, onlineShare, 300, 1), channels.estimateTraces(attack, length))
 						if named.Share+named.Margin > roster.MaxNamedShare { // A larger, independent sample decides.
 							named = combineEstimates(attack.SampleNamedShare(length, onlineShare, 3000, 2), refined.estimateTraces(attack, length))

@@ -1,0 +1,59 @@
+# Countersigned bitmaps, and audits of the relays that they leave out
+
+## Problem
+
+With a fifth of the desks excluded and a tenth offline, a channel ended after 6 tips among 1,000 desks, and after 3 in `newsrooms.toml`. One directory signed the bitmap, so a node [took every absent relay to be honest](channel-account.md).
+That signer could also [split a round](bitmap-timing.md), and the defense let it end channels and fail their queued tips.
+
+## Agreement
+
+| Option | Verdict |
+|---|---|
+| The bitmap's hash in the checkpoint | Not built. A directory that holds the last signature of a quorum can still release it late. It adds a raft round to each exclusion, and stops without a quorum |
+| A quorum signs each bitmap | Not built, for the same first reason |
+| **One other directory signs it in time, and floods it** | Chosen. One of the two is honest, so an honest node floods every valid bitmap early. Activation is still 3 s after the issue |
+
+Bitmaps of one second need no proof of a conflict any more: all arrive in time, and the highest wins. The credential went too, because an honest directory countersigns only for the monitor of its chain.
+
+**The cost.** A monitor whose other directories are all down now signs nothing. If only a corrupt one runs beside it, that one can time the honest bitmaps, which differ little. A desk whose own links delay a bitmap is no longer charged.
+
+## What an exclusion proves
+
+Full channels need little: with 30% left out, a quarter of the colluders must be among them.
+
+| Option | Verdict |
+|---|---|
+| Trust the operator's node as the monitor | Not built. It is the directory that the threat model lets be corrupt |
+| Signed disputes, which each directory checks | Not built. A dropper leaves after two or three disputes of three parties each. By estimate, colluders can stage as many against a fifth of the relays if the monitor picks the routes |
+| A second monitor with its own probes | Not built. It doubles the probes of an alert, and both can be misled. By estimate, framers that stay just credible keep 14% of the relays out |
+| An appeal, or an echo of a test cell | Not built. It would test whether a program answers, and not whether it relays |
+| **Each directory sends real probes through a sample of the absent relays** | Chosen. It needs no verdict on any one relay, and about 4 cells and 22 small packets per round at any size |
+
+Four details came from asking what a corrupt monitor could do with the audit.
+
+- The audited relay is in layer 3. A directory's first hops are public, so the monitor could leave out just the colluders among those.
+- The other hops ignore the bitmap, so the monitor cannot fill them with framers.
+- An audit covers a fixed cohort for at least one sweep of the first pool, and each relay that returns counts as a colluder. Otherwise colluders could be out whenever they are off duty. This rests on the argument that every leak needs a colluding first hop, and no script tries it.
+- A probe counts as failed only if the parent has reported it. A directory whose own cells are lost would otherwise confirm everything.
+
+## What colluders still gain
+
+| They | Result |
+|---|---|
+| Frame honest relays, or have the monitor leave them out | Those pass the audit, so channels are charged as before |
+| Go offline, or relay while excluded | The same. Crediting offline relays would follow from `fault_bound`, but break P4 on a night with 30% of the honest desks off |
+| Hide honest relays among droppers | The level rises only with the droppers, which are then out of the pools |
+| Keep droppers in the pools, as the monitor | Unchanged: tips are slow, and a channel can be deferred |
+
+## Measurements
+
+`TestAuditLevelStaysBelowTheShareOfAbsentColluders` runs the auditor against mock relays whose colluders frame every probe. These are the rounds at each level among 1,000 members.
+
+| Left out | True level | Level 0 | 1 | 2 | 3 |
+|---|---|---|---|---|---|
+| 20% colluders, 10% offline | 8 | 20 | 1 | 6 | 2,973 |
+| 10% colluders, 10% offline | 4 | 901 | 2,099 | 0 | 0 |
+| 7% colluders, 13% working, 15% offline | 2.8 | 2,996 | 4 | 0 | 0 |
+| 20% working and 15% offline; 35% offline; 30% with closed ports | 0 | 3,000 | 0 | 0 | 0 |
+
+`TestChannelBudgetKeepsThePromiseAtEveryPaceAndOverSmallPools` checks the charge of each level against the full model, with no more colluders out than the level states.
