@@ -122,10 +122,7 @@ func (tracker *Tracker) verifySignature(epoch chain.EpochID, signer roster.Index
 
 // listDirectories covers the earlier epochs whose keys the newest still has, so that a last bitmap outlasts its epoch.
 func (tracker *Tracker) listDirectories(epoch chain.EpochID) []chain.Directory {
-	if epoch == 0 || epoch > tracker.Epoch.ID() {
-		return nil
-	}
-	return tracker.Epoch.Terms[epoch-1].Directories
+	return tracker.Epoch.FindTerm(epoch).Directories
 }
 
 func (tracker *Tracker) isDirectory(epoch chain.EpochID, member roster.Index) bool {
