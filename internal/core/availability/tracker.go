@@ -32,6 +32,8 @@ const (
 	maxLeadSeconds = 2
 	// historyDuration keeps the bitmap of a round until its last batch has closed.
 	historyDuration = 4 * time.Second
+	// Below minUsefulHopSuccess, a round that follows the exclusions is nearly always lost.
+	minUsefulHopSuccess = 0.1
 	// A gap above maxTickInterval between calls of SetReady is a pause.
 	maxTickInterval = 1500 * time.Millisecond
 )
@@ -110,9 +112,10 @@ func (tracker *Tracker) DrawAbsence(start clock.Network, random *rand.Rand) sche
 	if bitmap == nil || tracker.Roster.IsLarge() {
 		return tracker.GetUsableAbsence(bitmap)
 	}
-	isWithinBound := float64(bitmap.HopSuccess())/math.MaxUint8 >= 1-tracker.Roster.Parameters.FaultBound
+	hopSuccess := float64(bitmap.HopSuccess()) / math.MaxUint8
 	switch {
-	case bitmap.IsCurrent(start) && (isWithinBound || bitmap.ExcludedCount() == 0), random.IntN(2) == 0:
+	case bitmap.IsCurrent(start) && (hopSuccess >= 1-tracker.Roster.Parameters.FaultBound || bitmap.ExcludedCount() == 0),
+		random.IntN(2) == 0 && (hopSuccess >= minUsefulHopSuccess || !bitmap.IsCurrent(start)):
 		return bitmap.Absence()
 	case bitmap.IsCurrent(start):
 		return nil
