@@ -57,3 +57,4 @@ Four details came from asking what a corrupt monitor could do with the audit.
 | 20% working and 15% offline; 35% offline; 30% with closed ports | 0 | 3,000 | 0 | 0 | 0 |
 
 `TestChannelBudgetKeepsThePromiseAtEveryPaceAndOverSmallPools` checks the charge of each level against the full model, with no more colluders out than the level states.
+A credit of the full eighth named up to 5.5% there, so nodes count a tenth per level.

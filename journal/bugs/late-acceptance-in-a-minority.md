@@ -12,4 +12,4 @@ The promise is that a minority accepts only what most relays have, which is the 
 **Open: that limit rejects a true acceptance.** In schedule 32401692, full disks kept the directories from signing until 21 s after they were cut off. Their proof was from before the cut, and invariant 4 holds.
 Either the simulator's check must date an acceptance by the relays' syncs, or a sender without a majority must wait. A wait of late senders failed a delivered tip in schedule 32200231.
 
-No test shows it, because unrelated changes have since made that schedule pass.
+Schedule 3081 (`proof-signed-after-a-cut`) also shows it with one to three of eight seeds. Expected failure: `TestOpenSchedulesKeepThePromises`.

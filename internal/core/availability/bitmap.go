@@ -42,16 +42,19 @@ const (
 // coarse because a bitmap spreads again for each countersigner that confirms a higher one.
 type AuditLevel uint8
 
-// MaxAuditLevel makes up for leaving out 42% of the relays.
+// MaxAuditLevel makes up for leaving out 35% of the relays.
+const MaxAuditLevel AuditLevel = 3
+
+// Only creditedShare of each AuditLevelShare counts. With all of it, package model names up to 5.5% of the senders.
 const (
-	MaxAuditLevel   AuditLevel = 3
-	AuditLevelShare            = 0.125
+	AuditLevelShare = 0.125
+	creditedShare   = 0.1
 )
 
 // Credit takes the share of the relays that senders sample. It returns the share at which
 // colluders would be as large a part of the pools if only honest relays were left out.
 func (level AuditLevel) Credit(eligibleShare float64) float64 {
-	return min(eligibleShare/(1-float64(level)*AuditLevelShare), 1)
+	return min(eligibleShare/(1-float64(level)*creditedShare), 1)
 }
 
 // Bitmap is a verified list of absent relays. It is immutable.

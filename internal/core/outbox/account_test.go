@@ -75,7 +75,7 @@ func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
 		"no bitmap":                {gapRounds: 250, hasNoBitmap: true, minLength: 9, maxLength: 9},
 		"restart before each":      {gapRounds: 250, swapCount: 1, hasRestarts: true, minLength: 9, maxLength: 9},
 		"a fifth excluded":         {gapRounds: 20, excludedCount: 200, minLength: 5, maxLength: 8},
-		"audited exclusions":       {gapRounds: 20, excludedCount: 200, level: 2, minLength: 15, maxLength: 16},
+		"audited exclusions":       {gapRounds: 20, excludedCount: 200, level: availability.MaxAuditLevel, minLength: 15, maxLength: 16},
 	} {
 		f, random := newMeteredFixture(t, 1000, 1000), rand.New(rand.NewPCG(1, 2))
 		order := slices.DeleteFunc(random.Perm(1000), func(index int) bool { return index < 200 })
