@@ -44,5 +44,6 @@ func (meter *Meter) FollowChain(now clock.Instant, received *inbox.Inbox, gossip
 	}
 	cursor.pooledCount, cursor.serial = received.CountPooled(), received.GetLastSerial()
 	meter.broadcastCount += uint64(max(count, 0))
+	meter.uplink.recordArrivals(now.Local, max(count, 0), gossipLag)
 	meter.update(now.Local, min(gossipLag, max(now.Network.Sub(head.ReplicatedTime)-usualReplicationLag, 0)))
 }

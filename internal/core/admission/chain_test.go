@@ -23,7 +23,7 @@ func TestStalledDirectoriesNeitherHideLoadNorAddToIt(t *testing.T) {
 		parameters.TreesPerRound, parameters.MaxBroadcastRate = 250, rate
 	})
 	received := inbox.New(inbox.Config{Roster: network.Roster, Log: memorylog.New(1), Counters: &counter.Set{}})
-	signer, meter := chaintest.NewSigner(network.Roster.NetworkID(), network.Operator), admission.NewMeter(network.Roster, 3*time.Second)
+	signer, meter := chaintest.NewSigner(network.Roster.NetworkID(), network.Operator), admission.NewMeter(network.Roster, 3*time.Second, 20)
 	received.HandleEpoch(clock.Instant{}, signer.StartEpoch(0))
 	var unlisted []*message.Message
 	for second := range 60 {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Token mode begins once the verdicts are burstDuration's worth of the threshold rate, and at
+	// Token mode begins once the arrivals are burstDuration's worth of the threshold rate, and at
 	// least minBurstCount, ahead of that rate. The variance of an honest load stays below that.
 	burstDuration = 3 * time.Second
 	minBurstCount = 64
@@ -32,11 +32,13 @@ const (
 	creditLifetime = time.Minute
 )
 
-// FloodMeter derives chain.TokenMode from the number of verdicts. It is part of the directories'
+// FloodMeter derives chain.TokenMode from the number of messages that reach the directories. It is part of the directories'
 // replicated state, so it uses only integers, and package binary can encode it. The zero value has seen no flood.
 type FloodMeter struct {
 	UpdatedAt clock.Network
-	// ExcessMilliCount is the level, in thousandths of a verdict, of a leaky bucket that drains at the threshold rate.
+	// CountedEnd is the highest pooledEnd of CountArrivals since the pools were last emptied.
+	CountedEnd chain.Position
+	// ExcessMilliCount is the level, in thousandths of a message, of a leaky bucket that drains at the threshold rate.
 	ExcessMilliCount int64
 	CreditMilliCount int64
 	CreditUntil      clock.Network
@@ -48,14 +50,24 @@ type FloodMeter struct {
 	ModeDuration time.Duration
 }
 
-// Update accounts for one checkpoint and returns its mode. thresholdRate is in verdicts per second, and 0
-// turns the meter off. isSaturated says that most relays are backlogged, which hides a flood from the count.
-func (meter *FloodMeter) Update(now clock.Network, verdictCount, thresholdRate int, isSaturated bool) chain.TokenMode {
+// CountArrivals returns the growth of pooledEnd, the number of listed and pooled messages. A message thus counts
+// once, however late it is listed. mode is that of the previous checkpoint.
+func (meter *FloodMeter) CountArrivals(pooledEnd chain.Position, mode chain.TokenMode) int {
+	count := pooledEnd - min(meter.CountedEnd, pooledEnd)
+	if count > 0 || mode == chain.TokensEnforced { // What enforcement drops must not hide the next flood.
+		meter.CountedEnd = pooledEnd
+	}
+	return int(min(count, maxCreditCount))
+}
+
+// Update accounts for one checkpoint and returns its mode. thresholdRate is in messages per second, and 0
+// turns the meter off. isSaturated says that the load saturates most relays, which hides a flood from the count.
+func (meter *FloodMeter) Update(now clock.Network, arrivalCount, thresholdRate int, isSaturated bool) chain.TokenMode {
 	if thresholdRate == 0 {
 		return chain.TokensOff
 	}
 	rate := int64(thresholdRate)
-	excess, tolerated := meter.measureExcess(now, verdictCount, rate), max(rate*burstDuration.Milliseconds(), 1000*minBurstCount)
+	excess, tolerated := meter.measureExcess(now, arrivalCount, rate), max(rate*burstDuration.Milliseconds(), 1000*minBurstCount)
 	if excess > tolerated || isSaturated {
 		meter.startMode(now)
 	}
@@ -80,12 +92,12 @@ func (meter *FloodMeter) Update(now clock.Network, verdictCount, thresholdRate i
 }
 
 // measureExcess returns the bucket's level with the verdicts of a checkpoint, and settles the credit.
-func (meter *FloodMeter) measureExcess(now clock.Network, verdictCount int, rate int64) int64 {
+func (meter *FloodMeter) measureExcess(now clock.Network, arrivalCount int, rate int64) int64 {
 	elapsed := min(now.Sub(cmp.Or(meter.UpdatedAt, now)), 24*time.Hour)
 	if meter.UpdatedAt = now; now > meter.CreditUntil {
 		meter.CreditMilliCount = 0
 	}
-	excess := meter.ExcessMilliCount + 1000*int64(verdictCount) - rate*elapsed.Milliseconds()
+	excess := meter.ExcessMilliCount + 1000*int64(arrivalCount) - rate*elapsed.Milliseconds()
 	if excess > 0 && meter.CreditMilliCount > 0 || excess < 0 && elapsed > outageDuration {
 		spent := min(excess, meter.CreditMilliCount)
 		meter.CreditMilliCount, meter.CreditUntil = min(meter.CreditMilliCount-spent, 1000*maxCreditCount), now.Add(creditLifetime)

@@ -96,6 +96,7 @@ type Meter struct {
 	signature     signature
 	sheddingCheck sheddingCheck
 	cursor        chainCursor
+	uplink        uplinkLoad
 }
 
 // signature counts recent broadcasts, and how many were in the best half, quarter
@@ -128,13 +129,14 @@ type sample struct {
 }
 
 // NewMeter returns a Meter that admits everything.
-func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
+func NewMeter(members *roster.Roster, treeDuration time.Duration, uploadMbitPerSecond float64) *Meter {
 	parameters := members.Parameters
 	lagCount := int(treeDuration/updateInterval) + observedCount
 	retryCount := int((treeDuration + roster.ToDuration(parameters.RetryDelayMs)) / updateInterval)
 	return &Meter{
 		pathCount: int((treeDuration + spreadDuration/2 + updateInterval/2) / updateInterval), lagCount: lagCount, retryCount: retryCount, submissionFactor: 1,
 		leafCoverShare: parameters.GetCoverShare(parameters.Fanout.LayerCount(), members.GetThinningMemberCount()),
+		uplink:         newUplinkLoad(uploadMbitPerSecond),
 		capacity:       float64(parameters.MaxBroadcastRate),
 		treesPerSecond: float64(members.CountTreesPerRound()) / roster.ToDuration(parameters.RoundMs).Seconds(),
 		probabilities:  slices.Repeat([]float64{1}, max(retryCount, int(math.Ceil(queueDelayPerLag*maxQueueLag.Seconds())))+lagCount),
@@ -143,7 +145,7 @@ func NewMeter(members *roster.Roster, treeDuration time.Duration) *Meter {
 
 // SetRoster changes the capacity and the feedback lag, and keeps the measurements.
 func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration) {
-	next := NewMeter(members, treeDuration)
+	next := NewMeter(members, treeDuration, 0)
 	meter.capacity, meter.treesPerSecond = next.capacity, next.treesPerSecond
 	meter.leafCoverShare = next.leafCoverShare
 	meter.pathCount, meter.lagCount, meter.retryCount = next.pathCount, next.lagCount, next.retryCount

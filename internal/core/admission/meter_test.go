@@ -46,7 +46,7 @@ func newNetworkWithLag(t *testing.T, treeDuration time.Duration, lagSeconds int)
 	members := rostertest.NewNetwork(t, treesPerSecond/250, func(parameters *roster.Parameters, _ []roster.Member) {
 		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxBroadcastRate = 250, 1000, capacity
 	}).Roster
-	return &network{Meter: admission.NewMeter(members, treeDuration), inFlight: make([]float64, lagSeconds), maxRate: math.Inf(1)}
+	return &network{Meter: admission.NewMeter(members, treeDuration, 20), inFlight: make([]float64, lagSeconds), maxRate: math.Inf(1)}
 }
 
 // offer submits demand broadcasts per second, and returns the admitted ones of each second.

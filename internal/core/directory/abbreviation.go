@@ -54,7 +54,7 @@ type appendQueue struct {
 }
 
 func (g *group) isLoaded() bool {
-	return g.backlog.recentSize*float64(len(g.directories)-1) > maxUplinkShare*g.UploadMbitPerSecond*1e6/8*windowHorizon.Seconds()
+	return g.throughput.recentSize*float64(len(g.directories)-1) > maxUplinkShare*g.UploadMbitPerSecond*1e6/8*windowHorizon.Seconds()
 }
 
 // abbreviateEntry returns data itself unless that is a well-formed entryBodies.

@@ -45,6 +45,7 @@ func (directory *Directory) ForgeReport(payload []byte) []byte {
 	codec.Decode(payload[prefixSize:], &signed)
 	forged := &signed.Report
 	forged.Clock, forged.ProvenHeight, forged.IsSaturated = forged.Clock.Add(365*24*time.Hour), chain.MaxPosition, true
+	forged.PooledEnd = chain.MaxPosition
 	forged.Parameters = parameters{HistorySize: 1, LifetimeHours: 1, ThresholdRate: 1, HasPreferredMonitor: true, PreferredMonitor: directory.Inbox.Self}
 	copy(signed.Signature[:], ed25519.Sign(directory.key, signed.getSignatureInput(directory.network, directory.epoch)))
 	return directory.encodeMessage(kindReport, &signed)

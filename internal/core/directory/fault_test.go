@@ -11,10 +11,8 @@ import (
 	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
-	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/lab/memorylog"
-	"treecast/internal/testutil/rostertest"
 )
 
 var seedCount = flag.Uint64("seeds", 8, "the number of schedules of TestRandomFaults")
@@ -256,25 +254,6 @@ func TestLogIsKeptUntilRelaysAndInboxHaveItsMessages(t *testing.T) {
 	c.confirmingShare = 0.7
 	if c.runFor(40 * time.Second); c.hosts[0].HasSnapshot() || !c.hosts[1].HasSnapshot() {
 		t.Error("expected a snapshot only where the inbox has synced")
-	}
-}
-
-func TestSaturationOfMostRelaysStartsTokenMode(t *testing.T) {
-	t.Parallel()
-	for _, relayCount := range []int{20, 1000} {
-		c := newCluster(t, options{directoryCount: 4, relayCount: relayCount})
-		withTokens := rostertest.SignUpdate(t, c.Operator, c.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
-			header.TokenKey.Modulus[0], header.TokenKey.Modulus[255] = 0x80, 1
-			return members
-		})
-		for _, h := range c.hosts {
-			h.Inbox.Roster = withTokens
-		}
-		for _, c.saturatedShare = range []float64{0.45, 0.7} {
-			if c.runLoad(5 * time.Second); (c.head.TokenMode != chain.TokensOff) != (c.saturatedShare > 0.5) {
-				t.Errorf("a saturated share of %v among %d relays gives the token mode %d", c.saturatedShare, relayCount, c.head.TokenMode)
-			}
-		}
 	}
 }
 

@@ -46,7 +46,7 @@ type group struct {
 
 	proposer   proposer
 	importer   *importer
-	backlog    backlogMeter
+	throughput throughputMeter
 	signing    signing
 	poll       poll
 	reports    [chain.MaxDirectoryCount]receivedReport
@@ -95,7 +95,7 @@ func (g *group) runTimers() error {
 	}
 	g.tickElection()
 	g.tickPoll()
-	g.measureBacklog()
+	g.throughput.decaySize(g.now.Local)
 	g.proposePooled()
 	g.sendReportIfDue()
 	g.transferLeadership()
@@ -114,7 +114,7 @@ func (g *group) applyCommitted() error {
 			return err
 		}
 		g.compaction.appliedSize += len(entry.GetData()) + entryOverhead
-		g.backlog.recentSize += float64(len(entry.GetData()))
+		g.throughput.recentSize += float64(len(entry.GetData()))
 		if g.appliedIndex++; checkpoint == nil {
 			continue
 		}

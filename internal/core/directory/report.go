@@ -49,8 +49,10 @@ type report struct {
 	AppliedHeight chain.Height
 	Clock         clock.Network
 	ProvenHeight  chain.Height
-	IsSaturated   bool
-	Parameters    parameters
+	// PooledEnd is the position at which the listings would end if they included the whole pool.
+	PooledEnd   chain.Position
+	IsSaturated bool
+	Parameters  parameters
 	// FaultyMonitors has bit i set if the directory at index i should not be the monitor, and BitmapSigners if its bitmaps arrive.
 	FaultyMonitors, BitmapSigners uint8
 }
@@ -121,19 +123,27 @@ func (reporters reporterSet) getProvenHeight() chain.Height {
 	return getSecondHighest(reporters, func(known *reporter) chain.Height { return known.Report.ProvenHeight })
 }
 
-// getClock ignores the directories that are not live, so that the last report of one cannot second a liar.
-func (s *state) getClock() clock.Network {
-	return getSecondHighest(s.reporters, func(known *reporter) clock.Network {
+// getRecentValue is getSecondHighest without the directories that are not live, so that the last report of one cannot second a liar.
+func getRecentValue[Value ~int64 | ~uint64](s *state, getValue func(*report) Value) Value {
+	return getSecondHighest(s.reporters, func(known *reporter) Value {
 		if !s.isRecent(known) {
 			return 0
 		}
-		return known.Report.Clock
+		return getValue(&known.Report)
 	})
 }
 
+func (s *state) getClock() clock.Network {
+	return getRecentValue(s, func(recent *report) clock.Network { return recent.Clock })
+}
+
+func (s *state) getPooledEnd() chain.Position {
+	return max(s.header.Listed.End, getRecentValue(s, func(recent *report) chain.Position { return recent.PooledEnd }))
+}
+
 func (s *state) isSaturated() bool {
-	return getSecondHighest(s.reporters, func(known *reporter) int64 {
-		if s.isRecent(known) && known.Report.IsSaturated {
+	return getRecentValue(s, func(recent *report) int64 {
+		if recent.IsSaturated {
 			return 1
 		}
 		return 0

@@ -66,7 +66,8 @@ func (g *group) sendReport(receiver int) {
 	signed := signedReport{
 		Signer: uint8(g.signer),
 		Report: report{
-			g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight, g.now.Local < g.poll.saturatedUntil || g.backlog.isSaturated(),
+			g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight,
+			g.Inbox.Chain.Head().Listed.End + chain.Position(g.Inbox.CountPooled()), g.now.Local < g.poll.saturatedUntil,
 			getParameters(g.Inbox.Roster), g.buildDirectoryMask(g.IsFaultyMonitor), g.buildDirectoryMask(g.IsSigningBitmaps),
 		},
 	}

@@ -128,16 +128,17 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	}
 	next.unreplicated, next.orphans = append(next.unreplicated, added), verdicts.orphans
 	next.advanceFloor()
-	verdictCount := 0
-	if !seq.state.header.Import.IsOpen { // The import is no load, and none of its messages expires meanwhile.
+	arrivalCount := next.flood.CountArrivals(next.getPooledEnd(), header.TokenMode) + len(verdicts.rejections)
+	if seq.state.header.Import.IsOpen { // The import is no load, and none of its messages expires meanwhile.
+		arrivalCount = 0
+	} else {
 		next.closeHours()
-		verdictCount = len(verdicts.listings) + len(verdicts.rejections)
 	}
 	next.updateLiveness(seq.epoch.GetTerm().Directories)
 	if next.flood.UpdatedAt == 0 {
 		next.flood.UpdatedAt = cmp.Or(seq.epoch.Base.Time, header.Time) // The time before a network's start is no outage, and earns no credit.
 	}
-	header.TokenMode = next.flood.Update(next.steady.Now, verdictCount, int(next.parameters.ThresholdRate), next.isSaturated())
+	header.TokenMode = next.flood.Update(next.steady.Now, arrivalCount, int(next.parameters.ThresholdRate), next.isSaturated())
 	header.StateHash, header.Registry = next.computeHash(), seq.registry
 	checkpoint := chain.NewCheckpoint(*header, verdicts.listings, verdicts.rejections)
 	next.header, seq.state, seq.arrivals, seq.imported = checkpoint.Header, next, nil, pendingImport{}

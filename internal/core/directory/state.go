@@ -33,6 +33,7 @@ func newState(epoch *chain.Epoch) *state {
 	for index := range initial.reporters {
 		initial.reporters[index].SeenHeight = base.Height + 1
 	}
+	initial.flood.CountedEnd = base.Listed.End
 	initial.inheritHistory()
 	if epoch.IndexSource == chain.IndexFromFloor {
 		initial.header.IndexStart, initial.header.IndexHash = base.Floor, chain.Hash{}

@@ -24,7 +24,7 @@ const defaultHopSuccess = 0.99
 // createSender creates the outbox, and the parts that measure the network for it.
 func (node *Node) createSender(config Config, duties *schedule.Schedule, newGenerator func() *csprng.Generator) {
 	now := node.now.Local
-	node.meter = admission.NewMeter(config.Roster, duties.TreeDuration())
+	node.meter = admission.NewMeter(config.Roster, duties.TreeDuration(), config.UploadMbitPerSecond)
 	node.wallet = token.NewWallet(config.TokenScheme, config.Roster, newGenerator(), config.TokenStock)
 	node.prober = probe.New(probe.Config{
 		Roster: config.Roster, Self: config.Self, Random: rand.New(newGenerator()),

@@ -32,7 +32,7 @@ type FloodReport uint8
 const (
 	// ReportIssued: the issuer has given the relay tokens, spent or not.
 	ReportIssued FloodReport = 1 << iota
-	// ReportSaturated: the relay cannot download new messages as fast as its neighbors announce them.
+	// ReportSaturated: the relay cannot download new messages as fast as its neighbors announce them, and their number explains that.
 	ReportSaturated
 	// The bits from tokenWaitShift on hold the bit length of the relay's wait for tokens in minutes.
 	tokenWaitShift = 4

@@ -105,11 +105,12 @@ func TestAllNodesDeliverTheSameBranchOfASequenceThatIsSignedTwice(t *testing.T) 
 	}
 }
 
-// slowDownlink passes frames to a core at 1 Mbit/s.
+// slowDownlink passes frames to a core at 1 Mbit/s, unless isUnlimited.
 type slowDownlink struct {
 	node.Core
-	queue  []queuedFrame
-	idleAt clock.Local
+	queue       []queuedFrame
+	idleAt      clock.Local
+	isUnlimited bool
 }
 
 type queuedFrame struct {
@@ -118,7 +119,9 @@ type queuedFrame struct {
 }
 
 func (core *slowDownlink) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
-	core.idleAt = max(core.idleAt, now).Add(time.Duration(8*frame.Size()) * time.Microsecond)
+	if core.idleAt = max(core.idleAt, now); !core.isUnlimited {
+		core.idleAt = core.idleAt.Add(time.Duration(8*frame.Size()) * time.Microsecond)
+	}
 	core.queue = append(core.queue, queuedFrame{wire.AddressedFrame{Link: link, Frame: frame}, core.idleAt})
 }
 
