@@ -14,6 +14,7 @@ import (
 	"treecast/internal/host/config"
 	"treecast/internal/host/daemon"
 	"treecast/internal/host/devnet"
+	"treecast/internal/host/tuning"
 	"treecast/internal/lab/adversary"
 	"treecast/internal/lab/adversary/observation"
 	"treecast/internal/lab/runner"
@@ -31,6 +32,7 @@ type colluderCommand struct {
 
 // Run implements the command.
 func (command *colluderCommand) Run(parent context.Context) error {
+	tuning.TuneRuntime()
 	settings, err := config.Load(command.Config)
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ const NodeTimerSlack = 4 * time.Millisecond
 
 // init runs on the main thread, so the parent-death signal survives an exec.
 func init() {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
+	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "colluder") {
 		raiseTimerSlack()
 	}
 }

@@ -1,5 +1,5 @@
 // Package tuning sets up the Go runtime and the kernel's timers for a node's process. On Linux, a
-// program that imports it executes itself again if its first argument is "node".
+// program that imports it executes itself again if its first argument is "node" or "colluder".
 package tuning
 
 import (

@@ -34,6 +34,7 @@ type PhaseReport struct {
 // addService adds the outcomes and the latencies of the whole run and of each phase.
 func (checker *Checker) addService(report *Report, reaches []reach, end time.Duration) {
 	report.Outcomes, report.Service = checker.measureService(0, len(reaches), reaches, end)
+	report.LatencyGroups = checker.listLatencyGroups(reaches, end)
 	plan := checker.plan
 	var from time.Duration
 	first := 0
@@ -60,7 +61,7 @@ func (checker *Checker) measureService(first, limit int, reaches []reach, end ti
 		if record.outcome != outcomeSkipped && sender.isRunningThroughout(interval{record.submittedAt, answeredAt}) {
 			submitToAnswer = append(submitToAnswer, answeredAt-record.submittedAt)
 		}
-		if record.isStored() && sender.isRunningThroughout(interval{record.submittedAt, min(answeredAt, reachedAt)}) {
+		if checker.hasLatency(number, reachedAt) {
 			submitToReach = append(submitToReach, reachedAt-record.submittedAt)
 		}
 		if releasedAt := reaches[number].releasedAt; record.isStored() && releasedAt <= reachedAt {

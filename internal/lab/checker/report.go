@@ -75,7 +75,10 @@ type Report struct {
 	Skips               int `json:"skips,omitempty"`
 
 	Service
-	ByPhase []PhaseReport `json:"by_phase"`
+	ByPhase       []PhaseReport  `json:"by_phase"`
+	LatencyGroups []LatencyGroup `json:"latency_groups,omitempty"`
+	// WarningShares has the share of the honest nodes' sampled statuses that show each warning code.
+	WarningShares map[string]float64 `json:"warning_shares,omitempty"`
 
 	IngressRatio         *float64     `json:"ingress_ratio"`
 	UploadRatio          *float64     `json:"upload_ratio"`

@@ -2,6 +2,8 @@ package checker
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 )
 
@@ -42,6 +44,16 @@ func (report *Report) FormatSummary() string {
 		if len(arguments) == len(figure.values) {
 			lines = append(lines, "  "+fmt.Sprintf(figure.format, arguments...))
 		}
+	}
+	for _, group := range report.LatencyGroups {
+		lines = append(lines, "  "+group.formatFigures())
+	}
+	var warnings []string
+	for _, code := range slices.Sorted(maps.Keys(report.WarningShares)) {
+		warnings = append(warnings, fmt.Sprintf("%s %.2f%%", code, 100*report.WarningShares[code]))
+	}
+	if len(warnings) > 0 {
+		lines = append(lines, "  warnings, by share of the nodes' time: "+strings.Join(warnings, ", "))
 	}
 	if report.NamedShareDetails != nil {
 		lines = append(lines, report.NamedShareDetails.formatLines()...)

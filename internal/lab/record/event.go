@@ -46,7 +46,7 @@ const (
 	KindSkip   Kind = "skip"
 	// KindRestore says that a rolled-back disk still has a pending broadcast: Peer, Number.
 	KindRestore Kind = "restore"
-	// KindRefusal uses Peer, Number and Refusal.
+	// KindRefusal uses Peer, Number, Refusal and Text.
 	KindRefusal Kind = "refusal"
 	// KindReceipt uses Peer, Number, Identity and State.
 	KindReceipt Kind = "receipt"

@@ -62,7 +62,7 @@ func Merge(plan *scenario.Plan, directory string, faults []OutsideFault) (*Merge
 			merged.Origin = time.UnixMilli(replay.originUnixMs)
 		}
 	}
-	merged.Report.Pools = merged.listPoolSamples()
+	merged.Report.Pools, merged.Report.WarningShares = merged.listPoolSamples(), merged.computeWarningShares()
 	return merged, nil
 }
 

@@ -29,6 +29,22 @@ func (rows timeline) getRow(at time.Duration) *timelineRow {
 	return rows[start]
 }
 
+func (merged *Merged) computeWarningShares() map[string]float64 {
+	shares, statusCount := map[string]float64{}, 0
+	for _, rows := range merged.timelines {
+		for _, row := range rows {
+			statusCount += row.sample.NodeCount
+			for code, count := range row.sample.WarningCounts {
+				shares[code] += float64(count)
+			}
+		}
+	}
+	for code := range shares {
+		shares[code] /= float64(max(statusCount, 1))
+	}
+	return shares
+}
+
 // FormatTimeline returns one line of CSV for each host and SampleInterval.
 func (merged *Merged) FormatTimeline() string {
 	var text strings.Builder

@@ -129,10 +129,10 @@ func (run *runner) recordError(sender *peer, number int, requestedAt time.Durati
 	}
 	code := client.GetErrorCode(err)
 	refusal, isExpected := refusalByCode[code]
-	event := record.Event{Kind: record.KindRefusal, Number: number, Refusal: refusal}
+	event := record.Event{Kind: record.KindRefusal, Number: number, Refusal: refusal, Text: err.Error()}
 	switch {
 	case code == "": // no connection: the process has just been killed or does not listen yet
-		event.Kind, event.At, event.Text = record.KindSkip, requestedAt, err.Error()
+		event.Kind, event.At = record.KindSkip, requestedAt
 	case !isExpected:
 		event.Refusal = checker.RefusalInvalid
 	}
