@@ -22,6 +22,7 @@ type uplinkLoad struct {
 	minRate float64
 	// excessCount is the lead over minRate, which is bounded by maxQueueLag's worth either way.
 	excessCount float64
+	lag         time.Duration
 	updatedAt   clock.Local
 }
 
@@ -34,8 +35,12 @@ func (load *uplinkLoad) recordArrivals(now clock.Local, count int, lag time.Dura
 	if lag < maxUsualLag {
 		excessCount = 0
 	}
-	load.excessCount, load.updatedAt = min(max(excessCount, -limit), limit), now
+	load.excessCount, load.lag, load.updatedAt = min(max(excessCount, -limit), limit), lag, now
 }
 
-// IsUplinkLoaded reports whether the node lags, and enough messages have arrived to explain that.
-func (meter *Meter) IsUplinkLoaded() bool { return meter.uplink.excessCount > 0 }
+// IsSaturated reports whether the node lags, and enough messages have arrived to explain that. hasOfferBacklog says that most
+// neighbors' offers are overdue. A shorter lag suffices if the messages fill half of an uplink that is too thin for admission to protect it.
+func (meter *Meter) IsSaturated(hasOfferBacklog bool) bool {
+	load := &meter.uplink
+	return load.excessCount > 0 && (hasOfferBacklog || load.lag > congestionLag && meter.rate > 2*load.minRate && meter.rate < meter.capacity/2)
+}

@@ -45,7 +45,7 @@ func (node *Node) handleTokenBatch(now clock.Local, from roster.Index, batch *wi
 }
 
 func (node *Node) getFloodReport() (report wire.FloodReport) {
-	if node.gossip.IsSaturated() && node.meter.IsUplinkLoaded() {
+	if node.meter.IsSaturated(node.gossip.IsSaturated()) {
 		report |= wire.ReportSaturated
 	}
 	if node.wallet.HasReceived() {
