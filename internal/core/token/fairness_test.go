@@ -67,3 +67,35 @@ func TestSlowIssuerServesMembersWithFewTokensFirst(t *testing.T) {
 		t.Errorf("expected at most %v and %v", maxRestartWait, maxSecondWait)
 	}
 }
+
+// Only token_issue_rate limits the issuer. A restarted member has drawn more recently than most.
+func TestRestartedMembersAreServedFirstAtTheIssueRate(t *testing.T) {
+	const walletCount, restartInterval, maxWait = 1000, 2 * time.Second, 2 * time.Second
+	members := rostertest.NewRosterWithTokens(t, walletCount, fasttoken.NewKey(0), func(*roster.Parameters) {})
+	random, issuer := rand.NewChaCha8([32]byte{}), token.NewIssuer(fasttoken.Scheme{}, members, uploadMbitPerSecond)
+	wallets := make([]*token.Wallet, walletCount)
+	var longestWait time.Duration
+	for elapsed := tickInterval; elapsed < 3*time.Minute; elapsed += tickInterval {
+		now, isFlooded := clock.Local(elapsed), elapsed >= 30*time.Second
+		if isFlooded && elapsed%restartInterval == 0 {
+			wallets[elapsed/restartInterval] = nil
+		}
+		for _, index := range rand.New(random).Perm(walletCount) {
+			if wallets[index] == nil {
+				wallets[index] = token.NewWallet(fasttoken.Scheme{}, members, random, nil)
+			}
+			wallet := wallets[index]
+			if request := wallet.TakeRequest(now, isFlooded); request != nil {
+				if reply := issuer.HandleRequest(now, roster.Index(index), request, isFlooded); reply != nil {
+					wallet.HandleReply(reply)
+				}
+			}
+			if isFlooded && !wallet.HasReceived() {
+				longestWait = max(longestWait, wallet.GetWait())
+			}
+		}
+	}
+	if longestWait > maxWait {
+		t.Errorf("a member had no token for %v after its restart; expected at most %v", longestWait, maxWait)
+	}
+}

@@ -102,7 +102,7 @@ func (issuer *Issuer) chargeBatch(now clock.Local, from roster.Index, isFirstReq
 	totalLimit := (1 - member.debt/StockSize) * max(issueRate, StockSize)
 	hasPriority := isFirstRequest && issuer.fairness.hasFirstPriority(issuer.members, from)
 	if hasPriority {
-		totalLimit += StockSize // A member without any token cannot send at all.
+		totalLimit = max(issueRate, StockSize) + StockSize // A member without any token cannot send at all, whatever it drew before.
 	}
 	if member.debt+wire.TokenBatchSize > StockSize || issuer.total.debt >= totalLimit ||
 		!issuer.fairness.admitBatch(issuer.members, from, hasPriority, len(issuer.signing)) {
