@@ -75,3 +75,22 @@ func TestBacklogOfAnOutageIsNoFlood(t *testing.T) {
 	f.now = f.now.Add(10 * time.Minute)
 	f.runSteps(t, floodStep{chain.TokensOff, 6100, 10})
 }
+
+func TestMessagesCountOnceUnlessEnforcementDropsThem(t *testing.T) {
+	var meter admission.FloodMeter
+	for index, step := range []struct {
+		pooledEnd     chain.Position
+		mode          chain.TokenMode
+		expectedCount int
+	}{
+		{1000, chain.TokensOff, 1000},
+		{200, chain.TokensOff, 0}, // The directories have restarted.
+		{1010, chain.TokensOff, 10},
+		{300, chain.TokensEnforced, 0},
+		{400, chain.TokensAnnounced, 100},
+	} {
+		if count := meter.CountArrivals(step.pooledEnd, step.mode); count != step.expectedCount {
+			t.Errorf("step %d counts %d messages; expected %d", index, count, step.expectedCount)
+		}
+	}
+}

@@ -55,8 +55,8 @@ func TestBacklogOfSlowDirectoriesIsNoFlood(t *testing.T) {
 func TestSlowDirectoriesHideNoFlood(t *testing.T) {
 	t.Parallel()
 	c := newTokenCluster(t, options{uploadMbitPerSecond: thinUplink})
-	if mode := c.runLargeTips(100, 30*time.Second, slowSyncDelay); mode != chain.TokensEnforced || c.head.Listed.End > 600 {
-		t.Errorf("the token mode is %d after %d listings; expected enforcement after at most 600", mode, c.head.Listed.End)
+	if mode := c.runLargeTips(100, 10*time.Second, slowSyncDelay); mode == chain.TokensOff || c.head.Listed.End > 200 {
+		t.Errorf("the token mode is %d after %d listings; expected tokens after at most 200", mode, c.head.Listed.End)
 	}
 }
 
