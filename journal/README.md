@@ -67,6 +67,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [What the fixes since 5e65a64 cost](cost-of-the-fixes.md)
 - [Datagram transport](datagram-transport.md)
 - [A flood below the threshold rate](floods-on-thin-uplinks.md)
+- [Tokens without a flood](false-floods.md)
 - [Gossip's latency against its floor](gossip-latency.md)
 - [Gossip's overhead and latency](gossip-overhead.md)
 - [Pushing a message while it is rare](gossip-push.md)

@@ -137,7 +137,7 @@ Every refusal came from a desk that had been down earlier in the run:
 - **No token.** The network required tokens in every run of 89cc88c, although nobody flooded. The same number of busy answers came 45 s or more after a return. What began the rationing was not recorded.
 - **Channel exhausted.** All but 2 of the 125 errors at 89cc88c named the anonymity budget.
 
-**The longer p99 is open.** The runs of 89cc88c used 22 to 23 of the 32 cores on average, against 20. A saturated machine, followed by rationing, would explain it, but neither the CPU's peaks nor the waits for tokens were measured.
+**The longer p99 [came from the rationing](false-floods.md).** The runs of 89cc88c used 22 to 23 of the 32 cores on average, against 20. A saturated machine, followed by rationing, would explain it, but neither the CPU's peaks nor the waits for tokens were measured.
 
 ## Memory and leaks
 

@@ -357,6 +357,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A revoked login was valid again after a restart](restart-revives-login.md)
 - [On a full disk, a restart spent the reserve for erasures](restart-spends-erasure-reserve.md)
 - [A restarted desk with a budget got a needless time gap](restart-turns-skips-into-gap.md)
+- [A restarted desk waited for tokens behind desks that had some](restarted-desk-waits-for-tokens.md)
 - [A relay with a lost host's longer roster serves a revoked desk at each restart](restarted-relay-serves-revoked-desk.md)
 - [Revoked relays that started after a restoration confirmed the backup](restarted-relays-confirm-backup.md)
 - [A backup that was copied over a new `init` revived its cancelled invitations](restore-over-init-revives-invitations.md)
@@ -432,6 +433,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk's slow clock made its retention delete new tips](slow-clock-removes-fetched-tips.md)
 - [A slow desk congested its own downlink](slow-downlink-collapses.md)
 - [A desk that returned over a slow link sent its waiting tip without a deferral](slow-link-skips-deferral.md)
+- [Slow directories or relays required tokens without a flood](slow-machines-require-tokens.md)
 - [A slow neighbor held a roster download for 5 minutes](slow-neighbor-holds-roster-download.md)
 - [A slow reader was disconnected](slow-reader-is-disconnected.md)
 - [Slow reads prolonged the check of stored channels](slow-reads-prolong-channel-check.md)

@@ -13,3 +13,9 @@ func (meter *Meter) RecordBroadcast(id message.ID) {
 }
 
 func (meter *Meter) Update(now clock.Local, lag time.Duration) { meter.update(now, lag) }
+
+func (meter *Meter) RecordArrivals(now clock.Local, count int, lag time.Duration) {
+	meter.broadcastCount += uint64(count)
+	meter.uplink.recordArrivals(now, count, lag)
+	meter.update(now, lag)
+}
