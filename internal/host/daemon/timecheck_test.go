@@ -116,3 +116,30 @@ func TestSubmissionsAwaitTheStartInTheOrderOfTheirChannel(t *testing.T) {
 		})
 	})
 }
+
+// CloseChannel appends "c" to payloads, and refuses the closure.
+func (core *startingCore) CloseChannel(string) (outbox.ClosureID, error) {
+	core.payloads = append(core.payloads, 'c')
+	return 0, errors.ErrUnsupported
+}
+
+// A submission after the closure would open a new channel, and store its name and key.
+func TestClosureFollowsTheWaitingSubmissionsOfItsChannel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, backend, scripted := startBackend(t, nil)
+		core := &startingCore{orderingCore{probingCore: probingCore{scripted, 0}}, true}
+		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
+		waiting := outbox.Submission{Payload: []byte("0"), Channel: "a"}
+		go func() { _, _ = backend.Submit(ctx, waiting, time.Time{}, 0) }()
+		time.Sleep(time.Second)
+		go func() { _, _ = backend.CloseChannel(ctx, waiting.Channel) }()
+		time.Sleep(time.Second)
+		backend.driver.runEvent(func(clock.Local) { core.isChecking = false })
+		time.Sleep(time.Second)
+		backend.driver.runEvent(func(clock.Local) {
+			if expected := "0c"; string(core.payloads) != expected {
+				t.Errorf("the core got %q; expected %q", core.payloads, expected)
+			}
+		})
+	})
+}

@@ -24,6 +24,9 @@ func ListenTCP(ctx context.Context, address netip.AddrPort) (*net.TCPListener, e
 
 // listenTCPAs is ListenTCP for a listener that its peers dial at advertised.
 func listenTCPAs(ctx context.Context, address, advertised netip.AddrPort) (*net.TCPListener, error) {
+	if ip := advertised.Addr(); !ip.IsPrivate() && !ip.IsLoopback() {
+		advertised = netip.AddrPort{} // Peers reach a public address through routers, whatever the MTU of its subnet.
+	}
 	config := net.ListenConfig{KeepAlive: -1, Control: func(network, _ string, raw syscall.RawConn) error {
 		return configureTCP(network, advertised.String(), raw)
 	}}
