@@ -109,6 +109,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Faults on real machines](real-machine-faults.md)
 - [Review of loosened checks](review-of-loosened-checks.md)
 - [Recovering tips that strict mode refused](review-of-refusals.md)
+- [Review of the tests that the rules for branches changed](review-of-the-branch-tests.md)
 - [Review of the tests that checkpoints changed](review-of-the-checkpoints-tests.md)
 - [Review of the tests that the new trees changed](review-of-the-trees-tests.md)
 - [The simulator's engine](simulator-engine.md)

@@ -292,6 +292,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [With a pending roster, `revoke` exited with 0 in a minority partition](pending-roster-hides-minority.md)
 - [`plan --adversary 0` computed NaN](plan-without-adversary-has-nan.md)
 - [A failed predecessor was skipped without a gap](predecessor-skipped-without-gap.md)
+- [The only directory of the previous epoch can forge a loss](previous-directory-forges-loss.md)
 - [The simulator took a path probe for a copy](probe-counts-as-a-copy.md)
 - [A listener at another address could forward the node's proof](proof-names-no-address.md)
 - [Queued one-shot tips added up to name their sender](queued-tips-add-up.md)

@@ -23,4 +23,6 @@ The test is `TestRestartDoesNotEndTheHoldOfANewBroadcast`.
 
 **Why the rest stays open.** The deferral would no longer lose an unsent tip, but it would delay every tip that meets a restart by 3.6 hours on average among 1,000 members.
 
-Expected failure: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage`.
+**A restart without a pending tip still ends the hold**, because only a record stores its backlog. Of the tips that were submitted after such a restart, 20 of 20 left within 2 minutes of the return.
+
+Expected failures: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage` and `TestRestartWithAnIdleOutboxDoesNotEndTheHold`.

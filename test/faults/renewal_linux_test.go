@@ -25,7 +25,6 @@ func TestRenewedTipCountsOnce(t *testing.T) {
 			restorePending()
 			nodes[:9].RestartAt(offset + 8*hour)
 			sender.WaitForStatus("no tip is pending", func(status client.Status) bool { return status.PendingCount == 0 })
-			network.AppointDirectories(nodes[4:8]) // The restored directories have forked the chain, which only an epoch resolves.
 			holder.Start()
 			sender.Broadcast(anonymous)
 			time.Sleep(20 * second)

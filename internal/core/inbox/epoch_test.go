@@ -9,6 +9,7 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/testutil/chaintest"
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestVoidGapDoesNotCoverTheMessageThatTakesItsPosition(t *testing.T) {
@@ -304,4 +305,18 @@ func TestLossUnderASharedEpochNumberCausesAGap(t *testing.T) {
 	d.HandleLoss(&chain.Branch{Epoch: d.signer.Epoch, Head: d.signer.List(d.now.Network).GetSignedHeader()})
 	d.run(time.Second)
 	d.assertLog(nil)
+}
+
+func TestOnlyDirectoryOfThePreviousEpochCannotForgeALoss(t *testing.T) {
+	d := newDesk(t)
+	previous := *d.signer
+	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+	previous.List(d.now.Network.Add(365*24*time.Hour), d.newChannel().Sign(hour, "forged"))
+	previous.Replicate()
+	d.HandleLoss(&chain.Branch{Epoch: previous.Epoch, Head: previous.List(previous.Next.Time).GetSignedHeader()})
+	var violation error
+	if d.run(time.Second); d.log.End() > 0 {
+		violation = errors.New("the log has a gap that ends in a year")
+	}
+	knownbug.ExpectFailure(t, "previous-directory-forges-loss", violation)
 }

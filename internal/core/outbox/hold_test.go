@@ -1,10 +1,12 @@
 package outbox_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/testutil/knownbug"
 )
 
 // Among 1,000 members, an outage of 14 minutes gives holds of up to a minute.
@@ -52,6 +54,16 @@ func TestUnlimitedChannelIsNotHeld(t *testing.T) {
 
 // An outage of 14 hours gives holds of up to an hour, of which a thirtieth end within 2 minutes.
 func TestRestartDoesNotEndTheHoldOfANewBroadcast(t *testing.T) {
+	if err := checkHoldAcrossRestart(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRestartWithAnIdleOutboxDoesNotEndTheHold(t *testing.T) {
+	knownbug.ExpectFailure(t, "short-outage-names-sender", checkHoldAcrossRestart(t, false))
+}
+
+func checkHoldAcrossRestart(t *testing.T, isPending bool) error {
 	const trialCount, outageRounds = 20, 14 * roundsPerHour
 	f, sentCount := newMeteredFixture(t, 1000, 1000), 0
 	for range trialCount {
@@ -61,15 +73,23 @@ func TestRestartDoesNotEndTheHoldOfANewBroadcast(t *testing.T) {
 		outages["restart"](f, outageRounds)
 		f.publishCheckpoint()
 		f.runUntil(f.round + 1)
+		if !isPending {
+			f.runUntil(f.round + 30)
+			f.restart()
+			f.runUntil(f.round + 1)
+		}
 		waiting := f.submit("")
-		f.runUntil(f.round + 30)
-		f.restart()
+		if isPending {
+			f.runUntil(f.round + 30)
+			f.restart()
+		}
 		f.runUntil(outageRounds + 120)
 		sentCount += min(len(f.attemptRounds[waiting.ID()]), 1)
 	}
 	if sentCount > trialCount/4 {
-		t.Errorf("%d of %d broadcasts left within 2 minutes of the node's return", sentCount, trialCount)
+		return fmt.Errorf("%d of %d broadcasts left within 2 minutes of the node's return", sentCount, trialCount)
 	}
+	return nil
 }
 
 func TestEpochWithoutHistoryCausesNoHold(t *testing.T) {

@@ -24,6 +24,9 @@ func TestOpenSchedulesKeepThePromises(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			if len(report.Violations) > 1 {
+				t.Errorf("expected only the violation of %s:\n%s", bugName, report.FormatSummary())
+			}
 			var violation error
 			if len(report.Violations) > 0 {
 				violation = errors.New(report.FormatSummary())

@@ -125,7 +125,7 @@ func TestPosteriorSumsToOneUnderEveryPolicy(t *testing.T) {
 // The lengths are those that a node's account pays for, by the pace and by the share of relays that a corrupt monitor leaves out.
 func TestChannelBudgetKeepsThePromiseAtEveryPaceAndOverSmallPools(t *testing.T) {
 	for _, peerCount := range []int{1000, 50_000} {
-		for leftOutShare, level := range map[float64]availability.AuditLevel{0: 0, 0.1: 0, 0.2: 0, 0.35: 0, 0.17: 1, 0.33: 2, 0.355: 3, 0.42: 3} {
+		for leftOutShare, level := range map[float64]availability.AuditLevel{0: 0, 0.1: 0, 0.2: 0, 0.35: 0, 0.17: 1, 0.25: 1, 0.33: 2, 0.355: 3, 0.42: 3} {
 			t.Run(fmt.Sprint(peerCount, " peers without ", leftOutShare, " at audit level ", level), func(t *testing.T) {
 				t.Parallel()
 				design := newPromisedDesign(roster.NewDefaultParameters(peerCount), peerCount)

@@ -1,0 +1,33 @@
+# Review of the tests and promises from 2fe676c5 to e344a0b2
+
+The question was whether each changed check is as strict as before. The reviewer wrote none of them. The ports of the Python reproductions were not compared with their originals, and the countersigning code was not reviewed.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 3100462d | `TestAcceptanceIsReportedOnlyOnceItIsStored` gets a further checkpoint | Justified: it required an acceptance against a stale head, which was the bug |
+| 3100462d | The schedule `missed-tips-after-host-losses` was deleted | **Weaker.** It passes, and is restored |
+| beed4659 | The read-error scenario always logs the first tip, and no intermittent failure is tolerated | Stricter, with the same limits. It no longer covers a stop before that tip is logged |
+| 7d252281 | An appointment after the rollback | **Weaker since a2a689ec**, whose choice of a branch it bypassed. The scenario passed 3 of 3 runs without it, so it is reverted |
+| c1b9a585 | A tip of a losing branch needs a holder that returns within the history | **Only moved out of the promises.** That silent loss is not fixed, and has no test. It needs two faulty directories |
+| 4b179a58 | The checker and the simulated operator use epoch IDs | As strict. Simulated IDs are consecutive, so no schedule has two lineages or a wrong operator clock |
+| 4b179a58 | The later of two epochs wins instead of the majority's | Follows the design. A minority's epoch now voids accepted tips, and relisting must recover them |
+| a2a689ec | Gaps start at the last replicated checkpoint, and an absent peer also gets the void tip | As strict: both assertions are exact |
+| aee6d3fb | A simulated submission waits for the start | Mirrors the daemon. One whose node stops counts as busy, although a real client gets no answer |
+| 497e256e | The README dropped the hold's end at a second restart | **Fixed only for a pending tip.** [The rest](bugs/short-outage-names-sender.md) is listed again |
+| b4088fb5 | A restarted node cancels only after it has caught up | Justified: the earlier answer could be false |
+| 19a214d5 | The README dropped the early upgrade | The loss now has a gap, but remains. The threat model still lists it under P1 |
+| 905e4518 | The promise check covers all responsive nodes. Two rationing scenarios have a lower `max_broadcast_rate` | Stricter. The scenarios' feeds cannot exceed the default, which they therefore no longer test |
+| 24307514, e4b027b4 | New assertions, larger tips, and a wait before an upgrade | Stricter. The wait concerns only the earlier release's log |
+| 4a69946c | The split control steals a second key, and the tests of split charges are gone | Justified, with a new test for one key. **The promise is narrower:** a late bitmap is no longer charged where two directories run, or a desk's links are slow |
+| 63ff02fb | `proof-signed-after-a-cut` became an expected failure | **Weaker**, and any violation satisfied it. An open schedule may now have only one |
+| 63ff02fb | The model's case for audit level 1 leaves out 17% instead of 25%, and the account's test needs level 3 instead of 2 | The latter follows the smaller credit. The former was **weaker**; its earlier case passes, and is restored |
+| f56e94e1 | The checker reports groups of latencies | As strict: it selects the same tips |
+
+## The product
+
+- **Fixed:** a closure overtook a submission that awaited the start, which then opened the channel again (`TestClosureFollowsTheWaitingSubmissionsOfItsChannel`).
+- **Fixed:** a listener with a public address on a jumbo interface lifted the segment limit for all peers (`TestListenerAtAPublicAddressKeepsTheSegmentLimitOnAJumboInterface`).
+- **Open:** [a forged loss](bugs/previous-directory-forges-loss.md).
+- By reading, a fast clock lets an unpublished epoch outrank those that a host without its record signs later. A liar who has it can then bring back its directories until the next appointment.
+- The header cipher hashes the ephemeral key as encoded, refuses low orders, and uses constant-time primitives. It erases the ephemeral private key, but not the derived key, so it does not protect against a reader of the memory. The manual promises no such protection.
+- `TestUpgrade` passed from af2084a, 5e65a64 and 67a7658, in one run each.
