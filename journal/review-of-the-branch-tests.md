@@ -19,7 +19,7 @@ The question was whether each changed check is as strict as before. The reviewer
 | 905e4518 | The promise check covers all responsive nodes. Two rationing scenarios have a lower `max_broadcast_rate` | Stricter. The scenarios' feeds cannot exceed the default, which they therefore no longer test |
 | 24307514, e4b027b4 | New assertions, larger tips, and a wait before an upgrade | Stricter. The wait concerns only the earlier release's log |
 | 4a69946c | The split control steals a second key, and the tests of split charges are gone | Justified, with a new test for one key. **The promise is narrower:** a late bitmap is no longer charged where two directories run, or a desk's links are slow |
-| 63ff02fb | `proof-signed-after-a-cut` became an expected failure | **Weaker**, and any violation satisfied it. An open schedule may now have only one |
+| 63ff02fb | `proof-signed-after-a-cut` became an expected failure | **Weaker**, and any violation satisfied it. It passes again at e344a0b2, without a fix of that bug, and is a regression again. An open schedule may now have only one violation |
 | 63ff02fb | The model's case for audit level 1 leaves out 17% instead of 25%, and the account's test needs level 3 instead of 2 | The latter follows the smaller credit. The former was **weaker**; its earlier case passes, and is restored |
 | f56e94e1 | The checker reports groups of latencies | As strict: it selects the same tips |
 

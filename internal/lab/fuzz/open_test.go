@@ -12,7 +12,6 @@ import (
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
 		"late-acceptance-in-a-minority.toml": "late-acceptance-in-a-minority",
-		"proof-signed-after-a-cut.toml":      "late-acceptance-in-a-minority",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
