@@ -9,7 +9,22 @@ In all three schedules, most relays had those tips before the cut, and none is l
 P1 does not count the minority's peers, and those fetch the tip after the heal. No limit on the report is possible either: a desk whose checkpoints take 10 s cannot tell that it was cut off 6 s ago.
 The promise is that a minority accepts only what most relays have, which is the checker's invariant 4. The checker keeps its limit of 5 s, because runs of real processes do not record the chain.
 
-**Open: that limit rejects a true acceptance.** In schedule 32401692, full disks kept the directories from signing until 21 s after they were cut off. Their proof was from before the cut, and invariant 4 holds.
-Either the simulator's check must date an acceptance by the relays' syncs, or a sender without a majority must wait. A wait of late senders failed a delivered tip in schedule 32200231.
+**That limit rejected true acceptances.** In schedules 32401692, 32601132 and 32603688, the proof was from before the cut, and full disks or stops kept the directories from signing it until long after.
+In 33100341, a sender went from one minority straight into another, and learned there what the chain had decided a minute earlier.
 
-Schedule 3081 (`proof-signed-after-a-cut`) also shows it with one to three of eight seeds. Expected failure: `TestOpenSchedulesKeepThePromises`.
+| Option | Verdict |
+|---|---|
+| A sender without a majority waits | It failed a delivered tip in schedule 32200231, and the test of a majority can lag by half a minute |
+| Date every acceptance by the relays' deliveries | It missed a sender that reports late |
+| Date it by the checkpoint's own time | It missed directories that seal anew after their fault, and trusted their claim |
+| Subtract the delay of a faulty directory, or of the sender's earlier cut | It reported only 30 of the 37 tips of the late sender below |
+| Do so only if the sender then accepts promptly | Chosen. A directory's delay starts when the tip is listed and most relays have it |
+
+Two broken builds ran 40 schedules that cut off the directories and also stop one or fill disks:
+
+| Broken build | Schedules and tips reported before | After |
+|---|---|---|
+| The poll needs an eighth of the relays | 5 and 15 | 5 and 15 |
+| A sender accepts 8 s late, without a current head | 10 and 37 | 10 and 37 |
+
+The regressions are `late-acceptance-in-a-minority` and `acceptance-in-a-second-minority`.

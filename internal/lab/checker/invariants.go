@@ -14,6 +14,8 @@ const (
 	verdictTimeout = 10 * time.Second
 	// effectDelay is the time from the checkpoint that replicates a broadcast to its acceptance.
 	effectDelay = 2 * time.Second
+	// maxSenderDelay adds a channel's random delay, the wait for a current head, and that for the next multiple of effectDelay.
+	maxSenderDelay = 4 * effectDelay
 	// clockTolerance bounds the usual correction of a node's network time during that delay. True time excuses a larger one.
 	clockTolerance = 100 * time.Millisecond
 )
@@ -68,19 +70,51 @@ func (checker *Checker) checkInvariants(report *Report) {
 	checker.checkSkippedIDs(report)
 }
 
-// dateDecision sets effectiveAt if the sender could not report an acceptance when the chain decided it.
+// dateDecision sets effectiveAt for checkMinorityAcceptance.
 func (checker *Checker) dateDecision(number int, placed placement) {
 	record, sender := &checker.broadcasts[number], checker.getSender(number)
-	if placed.replicatedAt >= record.acceptedAt {
+	if placed.replicatedAt >= record.acceptedAt || len(sender.cutOffs) == 0 {
 		return
 	}
-	if slices.ContainsFunc(sender.hindrances, interval{placed.replicatedAt, record.acceptedAt}.overlaps) {
-		record.effectiveAt = placed.replicatedAt + effectDelay
+	decidedAt := placed.replicatedAt + effectDelay
+	wasHindered := slices.ContainsFunc(sender.hindrances, interval{placed.replicatedAt, record.acceptedAt}.overlaps)
+	if wasHindered {
+		record.effectiveAt = decidedAt
 	}
-	// Directories whose disks hang sign a checkpoint long after the poll on which it rests.
-	if provenAt := record.acceptedAt - record.outcomeNetworkTime.Sub(placed.replicatedBy.Time); provenAt < placed.replicatedAt-PartitionDetectionLimit {
-		record.effectiveAt = max(provenAt, placed.listedAt) + effectDelay
+	// Faulty directories can sign a checkpoint long after the poll on which it rests. That excuses no late sender.
+	delay := interval{max(placed.listedAt, checker.findMajorityDelivery(number)), placed.replicatedAt}
+	wasFaulty := func(directory chain.Directory) bool {
+		recorder := &checker.recorders[directory.Member]
+		return slices.ContainsFunc(recorder.hindrances, delay.overlaps) || slices.ContainsFunc(recorder.cutOffs, delay.containsEnd)
 	}
+	if (wasHindered || record.acceptedAt <= placed.replicatedAt+maxSenderDelay) &&
+		slices.ContainsFunc(checker.chain.epochs[placed.replicatedBy.Epoch-1].GetTerm().Directories, wasFaulty) {
+		record.effectiveAt = delay.from + effectDelay
+	}
+	// A sender that has just left an earlier minority only now learns what the chain decided meanwhile.
+	for _, earlier := range sender.cutOffs {
+		if earlier.from < decidedAt && (interval{max(decidedAt, record.acceptedAt-UptimeBeforeAcceptance), record.acceptedAt}).containsEnd(earlier) {
+			record.effectiveAt = earlier.until + effectDelay
+		}
+	}
+}
+
+// findMajorityDelivery returns from when at least half of the relays have delivered a broadcast or are adversarial, or forever.
+func (checker *Checker) findMajorityDelivery(number int) time.Duration {
+	var times []time.Duration
+	for peer, planned := range checker.plan.Peers {
+		switch delay := checker.recorders[peer].getDelay(number); {
+		case !planned.IsRelay():
+		case planned.IsAdversary:
+			times = append(times, -forever)
+		case delay == neverDelivered:
+			times = append(times, forever)
+		default:
+			times = append(times, checker.toTime(number, delay))
+		}
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
 }
 
 // checkReplication checks the first half of invariant 4.

@@ -41,6 +41,10 @@ func (span interval) overlaps(other interval) bool {
 	return span.from < other.until && other.from < span.until
 }
 
+func (span interval) containsEnd(other interval) bool {
+	return span.from < other.until && other.until <= span.until
+}
+
 // channelGap stands for all messages of tag up to sequence.
 type channelGap struct {
 	tag      message.Tag

@@ -10,9 +10,7 @@ import (
 )
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
-	for fileName, bugName := range map[string]string{
-		"late-acceptance-in-a-minority.toml": "late-acceptance-in-a-minority",
-	} {
+	for fileName, bugName := range map[string]string{} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
 			document, err := os.ReadFile(filepath.Join("open", fileName))
