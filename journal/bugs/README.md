@@ -337,6 +337,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A sender with a longer retention accepted a tip that the network had removed](removed-tip-is-accepted.md)
 - [`invite --renew` cancelled completed joins](renew-cancels-join.md)
 - [A tip that is renewed before its gap is known stays pending](renewal-before-gap-stays-pending.md)
+- [A renewed tip whose listing lay in a gap stayed in the pool](renewal-from-a-gap-stays-pooled.md)
 - [A renewed tip hid its undelivered predecessor](renewal-hides-failed-predecessor.md)
 - [An honest desk renewed a tip for an earlier hour, and nodes delivered it twice](renewal-lowers-hour-and-duplicates-tip.md)
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)

@@ -38,6 +38,7 @@ type Entry struct {
 	addedHeadCount uint32
 	state          entryState
 	isDelivered    bool
+	isRenewed      bool
 	// isRestored: a restart or a new epoch has returned it to the pool.
 	isRestored bool
 }
@@ -52,7 +53,7 @@ func (entry *Entry) GetPredecessor() message.ShortID { return entry.predecessor 
 func (entry *Entry) IsOffered() bool { return entry.state != entryDropped }
 
 func (inbox *Inbox) newEntry(body *message.Message, state entryState) *Entry {
-	entry := &Entry{Fingerprint: body.Fingerprint(), Token: chain.GetTokenPrefix(body), body: body, state: state}
+	entry := &Entry{Fingerprint: body.Fingerprint(), Token: chain.GetTokenPrefix(body), body: body, state: state, isRenewed: body.Form() == message.FormRenewed}
 	if body.HasPredecessor() {
 		entry.predecessor = inbox.getShortID(body.PredecessorID())
 	}

@@ -29,6 +29,9 @@ const (
 	// maxDoubtfulHeadCount does so for one that may reach no directory: other nodes can know its
 	// token as spent, or take a restored one for listed.
 	maxDoubtfulHeadCount = 2 * chain.OrphanLifetime
+	// maxRenewedHeadCount does so for one whose original may be listed in this node's gap. It outlasts
+	// the 2 minutes for which such a sender awaits a verdict, and so causes no repeat.
+	maxRenewedHeadCount = 2 * maxDoubtfulHeadCount
 	// refusalLifetime is how long the offers of a dropped message are ignored. It outlasts those that
 	// were in flight, and ends before the sender's repeat.
 	refusalLifetime = 5 * time.Second
@@ -302,7 +305,8 @@ func (inbox *Inbox) sweepPool() Position {
 		switch {
 		case !entry.IsPooled():
 		case hour < firstOpenHour, hour < barHour && age > belowBarLifetime, p.headCount-entry.addedHeadCount > maxPooledHeadCount,
-			(entry.Token != 0 || entry.isRestored) && p.headCount-entry.addedHeadCount > maxDoubtfulHeadCount:
+			(entry.Token != 0 || entry.isRestored) && p.headCount-entry.addedHeadCount > maxDoubtfulHeadCount,
+			entry.isRenewed && p.headCount-entry.addedHeadCount > maxRenewedHeadCount:
 			inbox.dropPooled(entry)
 		case entry.isDelivered:
 			keptFrom = min(keptFrom, entry.position)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/knownbug"
@@ -71,4 +72,18 @@ func TestDishonestSenderCannotHaveAnIDDeliveredTwice(t *testing.T) {
 		violation = fmt.Errorf("the log has %d entries with one ID", d.log.End())
 	}
 	knownbug.ExpectFailure(t, "sender-repeats-own-id", violation)
+}
+
+// The other nodes have delivered its original, and so pass it to no directory.
+func TestRenewalOfAMessageInAGapLeavesThePool(t *testing.T) {
+	d := newDesk(t)
+	originals, renewed := d.newChannel().SignVersions(hour-2, hour, 1)
+	d.add(renewed...)
+	d.listBelowFloor(originals...)
+	for range 4 * chain.OrphanLifetime {
+		d.list()
+	}
+	if d.run(2 * time.Second); d.CountPooled() != 0 {
+		t.Errorf("%d messages are pooled; expected 0", d.CountPooled())
+	}
 }
