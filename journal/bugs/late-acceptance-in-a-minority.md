@@ -28,3 +28,6 @@ Two broken builds ran 40 schedules that cut off the directories and also stop on
 | A sender accepts 8 s late, without a current head | 10 and 37 | 10 and 37 |
 
 The regressions are `late-acceptance-in-a-minority` and `acceptance-in-a-second-minority`.
+
+**One more case was the node's.** In schedule 33100803, an acceptance waited for a stalled burst, and then happened 5.1 s after a cut, because a head counted for 6 s from its arrival. It now counts for 4.5 s.
+The test is `TestAcceptanceThatHasAwaitedABurstNeedsARecentHead`.

@@ -17,6 +17,8 @@ const (
 	StaleTimeout = 6 * time.Second
 	// maxReplyDelay is the delay at which gossip replaces a link, and so bounds the interval between heads behind a slow one.
 	maxReplyDelay = 10 * time.Second
+	// acceptanceTimeout without a new head ends a node's acceptances, so that they stop within 5 s of a cut.
+	acceptanceTimeout = 2*EffectDelay + 500*time.Millisecond
 	// maxHeadAge bounds the age of the floor against which a node accepts. A current neighbor serves only younger heads.
 	maxHeadAge = 30 * time.Second
 	// tokenModeLifetime ends token mode when the directories stop, because nobody issues tokens then.
@@ -48,7 +50,11 @@ func (follower *Follower) FindAcceptance(position chain.Position) (Acceptance, b
 
 // IsFresh reports whether this process has received a new head within StaleTimeout.
 func (follower *Follower) IsFresh(now clock.Local) bool {
-	return len(follower.recent) > 0 && now.Sub(follower.recent[len(follower.recent)-1].arrivedAt.Local) < StaleTimeout
+	return follower.hasHeadWithin(now, StaleTimeout)
+}
+
+func (follower *Follower) hasHeadWithin(now clock.Local, timeout time.Duration) bool {
+	return len(follower.recent) > 0 && now.Sub(follower.recent[len(follower.recent)-1].arrivedAt.Local) < timeout
 }
 
 // IsCurrent reports whether the head is that of the network, up to maxHeadAge. Its Time cannot show that
@@ -56,7 +62,7 @@ func (follower *Follower) IsFresh(now clock.Local) bool {
 // reply may have waited in a socket throughout a pause. Within a minority, old heads can do that too.
 func (follower *Follower) IsCurrent(now clock.Instant, isCutOff bool) bool {
 	age := now.Network.Sub(follower.head.Time)
-	if !follower.IsFresh(now.Local) || age > maxHeadAge {
+	if !follower.hasHeadWithin(now.Local, acceptanceTimeout) || age > maxHeadAge {
 		return false
 	}
 	headArrivedAt := follower.recent[len(follower.recent)-1].arrivedAt.Local

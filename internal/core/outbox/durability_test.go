@@ -261,3 +261,17 @@ func TestChannelListShowsNoChangeThatIsNotStored(t *testing.T) {
 		t.Errorf("the channels are %+v; expected one at sequence 1", listed)
 	}
 }
+
+func TestAcceptanceThatHasAwaitedABurstNeedsARecentHead(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(1)
+	f.receive(sent)
+	f.confirmSpread()
+	f.round += 3 // The node builds no trees.
+	f.runUntil(20)
+	f.assertState(sent, outbox.StatePending)
+	f.publishCheckpoint()
+	f.runUntil(21)
+	f.assertState(sent, outbox.StateAccepted)
+}
