@@ -4,6 +4,7 @@ Each entry has a bug's cause, its fix and its test. The [known issues](../../REA
 Many entries concern [the voting design](../why-voting-failed.md), whose code is gone.
 
 - [A sender failed its tips while it left an abandoned branch](abandoned-branch-fails-tips.md)
+- [A position of an abandoned branch hid a channel gap](abandoned-position-hides-channel-gap.md)
 - [The tips of another lineage's checkpoint were not pooled again](abandoned-tips-are-not-pooled.md)
 - [A tip that became final after its channel's closure kept its ID and tag on disk](acceptance-after-closure-keeps-tag.md)
 - [An acceptance is reported after the history has passed the tip](acceptance-after-the-history.md)

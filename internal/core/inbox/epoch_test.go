@@ -196,6 +196,23 @@ func TestSuccessorAwaitsAPredecessorWhosePositionAnotherBranchHasTaken(t *testin
 	d.assertLog(abandoned)
 }
 
+func TestSuccessorFollowsAChannelGapIfAnotherBranchHasTakenAPositionBelowTheFloor(t *testing.T) {
+	network := newTestNetwork(t)
+	d, majority := newDeskOf(t, network), chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+	abandoned, channel := d.newChannel().Sign(hour, "abandoned"), d.newChannel().SignMany(hour, 2)
+	d.list(abandoned)
+	d.add(abandoned)
+	majority.List(d.now.Network, channel[0])
+	d.listBranch(majority, []int{1, 0})
+	majority.RaiseFloor(3)
+	d.receive(majority.List(d.now.Network, channel[1]))
+	d.add(channel[1])
+	d.run(time.Minute)
+	d.add(channel[0])
+	d.run(time.Minute)
+	d.assertLog(abandoned, nil, nil, channel[1])
+}
+
 func TestMessageThatARebuiltIndexListsAgainStaysBehindItsChannelGap(t *testing.T) {
 	d := newDesk(t)
 	channel, fresh := d.newChannel().SignMany(hour, 3), d.newChannel().Sign(hour, "fresh")

@@ -76,18 +76,27 @@ func (inbox *Inbox) listSlotsWithin(span chain.Range) (within []*slot) {
 	return within
 }
 
-// skipPredecessor tells readers that the predecessor of successor lies in a gap, unless it was delivered
-// early. It returns false while the gap is not durable, because a restart could then deliver the predecessor after
+// mayLackPredecessor takes the predecessor's position, which is done. Below the floor, another branch's message may have
+// made it done, so the log decides for as long as it has the keys of all the predecessor's versions.
+func (inbox *Inbox) mayLackPredecessor(position chain.Position, successor *message.Message) bool {
+	return inbox.gaps.Contains(position) ||
+		position < inbox.Chain.Head().Floor && successor.PredecessorFingerprint().Hour >= inbox.Log.FirstIndexedHour()+inbox.GetRenewalSpan()
+}
+
+// skipPredecessor tells readers that the predecessor of successor lies in a gap, unless the log
+// has it. It returns false while the gap is not durable, because a restart could then deliver the predecessor after
 // all, and while an earlier message of the channel is held.
 func (inbox *Inbox) skipPredecessor(position chain.Position, successor *message.Message) bool {
+	if found, err := inbox.findLoggedPredecessor(successor); err != nil || found.IsLogged {
+		return err == nil
+	}
+	if !inbox.gaps.Contains(position) {
+		inbox.barHour = max(inbox.barHour, inbox.Chain.Head().BarHour)
+	}
 	earlierCount, _ := slices.BinarySearchFunc(inbox.slots.held, position, compareSlotPosition)
 	if !inbox.Log.StoredProgress().Done.Contains(position) ||
 		slices.ContainsFunc(inbox.slots.held[:earlierCount], func(s *slot) bool { return s.entry.body.Tag() == successor.Tag() }) {
 		return false
-	}
-	found, err := inbox.findLoggedPredecessor(successor)
-	if err != nil || found.IsLogged {
-		return err == nil
 	}
 	gap := Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour}
 	if inbox.hasOpenGapHours() && !slices.Contains(inbox.Log.StoredProgress().OpenGaps, gap) {

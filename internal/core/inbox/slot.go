@@ -240,7 +240,7 @@ func (inbox *Inbox) skipAbsentPredecessor(s *slot) bool {
 		}
 	}
 	switch predecessor, exists := s.getPredecessor(); {
-	case exists && inbox.gaps.Contains(predecessor):
+	case exists && inbox.mayLackPredecessor(predecessor, s.entry.body):
 		return inbox.skipPredecessor(predecessor, s.entry.body)
 	case exists && !inbox.Chain.IsVerified(predecessor): // Another branch's message may have made that position done.
 		found, _ := inbox.findLoggedPredecessor(s.entry.body)
