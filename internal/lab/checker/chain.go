@@ -230,12 +230,14 @@ func (checker *Checker) findReplications(placements []placement) {
 				unreplicated = append(unreplicated, listed{checkpoint.Checkpoint, number})
 			}
 		}
+		// Directories that have yet to learn of the next epoch can sign later than their successors.
+		isSuperseded := int(checkpoint.Epoch) < len(checker.chain.epochs) && checkpoint.at > checker.chain.epochs[checkpoint.Epoch].at
 		unreplicated = slices.DeleteFunc(unreplicated, func(earlier listed) bool {
 			isCovered := earlier.checkpoint.Listed.End <= checkpoint.ReplicatedEnd && checker.chain.epochs[checkpoint.Epoch-1].Contains(&earlier.checkpoint.Header)
-			if placed := &placements[earlier.number]; isCovered && placed.replicatedBy == nil {
+			if placed := &placements[earlier.number]; isCovered && checkpoint.at < placed.replicatedAt {
 				placed.replicatedAt, placed.replicatedBy = checkpoint.at, checkpoint.Checkpoint
 			}
-			return isCovered
+			return isCovered && !isSuperseded
 		})
 	}
 }
