@@ -17,15 +17,15 @@ In 33100341, a sender went from one minority straight into another, and learned 
 | A sender without a majority waits | It failed a delivered tip in schedule 32200231, and the test of a majority can lag by half a minute |
 | Date every acceptance by the relays' deliveries | It missed a sender that reports late |
 | Date it by the checkpoint's own time | It missed directories that seal anew after their fault, and trusted their claim |
-| Subtract the delay of a faulty directory, or of the sender's earlier cut | It reported only 30 of the 37 tips of the late sender below |
+| Subtract the delay of a faulty directory, or of the sender's earlier cut | It missed a fifth of the tips of the late sender below |
 | Do so only if the sender then accepts promptly | Chosen. A directory's delay starts when the tip is listed and most relays have it |
 
 Two broken builds ran 40 schedules that cut off the directories and also stop one or fill disks:
 
 | Broken build | Schedules and tips reported before | After |
 |---|---|---|
-| The poll needs an eighth of the relays | 5 and 15 | 5 and 15 |
-| A sender accepts 8 s late, without a current head | 10 and 37 | 10 and 37 |
+| The poll needs an eighth of the relays | 5 and 17 | 5 and 17 |
+| A sender accepts 8 s late, without a current head | 10 and 34 | 10 and 34 |
 
 The regressions are `late-acceptance-in-a-minority` and `acceptance-in-a-second-minority`.
 
