@@ -133,7 +133,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Failed reads raised no `log_unreadable`](failed-read-raises-no-warning.md)
 - [A renewed tip that failed blocked its channel for a day](failed-renewal-loses-successor.md)
 - [The Go client classified a delivered tip as not sent](failed-tip-reported-as-not-sent.md)
-- [A fake load lets a series of single tips name its desk](fake-load-links-single-tips.md)
+- [A fake load let a series of single tips name its desk](fake-load-links-single-tips.md)
 - [Two liars in a large outage gave running relays false gaps](false-claims-cause-time-gap.md)
 - [One start with a fast clock blocked all revocations for hours](fast-clock-blocks-revocations.md)
 - [A desk's fast clock dated its log in the future](fast-clock-dates-log-in-future.md)

@@ -78,7 +78,7 @@ func (outbox *Outbox) getBurstSize(due *entry) int {
 		return 1
 	}
 	if outbox.hasTreeLimit(due) {
-		return max(min(outbox.conditions.BurstSize, outbox.countRemainingTrees(due)), 1)
+		return max(min(outbox.getTaperedBurstSize(due), outbox.countRemainingTrees(due)), 1)
 	}
 	return outbox.conditions.BurstSize
 }

@@ -43,15 +43,29 @@ func (outbox *Outbox) isLinkedByTime(isSelected func(*entry) bool) bool {
 	return false
 }
 
-// countLinkedTrees returns the trees of the one-shot broadcasts that a tip would closely follow now. They count toward its tree limit.
-// Raised bursts are linked at any distance, because colluders that raise them can fake the load too.
-func (outbox *Outbox) countLinkedTrees() (count int) {
-	usualSize := ComputeBurstSize(outbox.Roster.Parameters, 1)
+// countLinkedTrees returns the trees of the recent one-shot broadcasts. They count toward a new tip's
+// tree limit at any load, because colluders can fake the load that would hide their times.
+func (outbox *Outbox) countLinkedTrees() (count float64) {
 	for _, earlier := range outbox.entries {
-		areBothRaised := min(outbox.conditions.BurstSize, earlier.largestBurstSize) > usualSize
-		if earlier.isOneShot() && (areBothRaised || outbox.Inbox.CountFirstMessages()-earlier.networkTipCount < minTipDistance) {
+		if earlier.isOneShot() {
 			count += earlier.unmergedTreeCount
 		}
 	}
 	return count
+}
+
+// usualTreeWeight: the tree limit assumes long bursts, whose gaps show the drops. A first burst of the
+// usual size reveals under half as much per tree (journal/bugs/fake-load-links-single-tips.md).
+const usualTreeWeight = 0.5
+
+// getLinkedTreeWeight returns what the present tree of sent counts toward the limit of later tips.
+func (outbox *Outbox) getLinkedTreeWeight(sent *entry) float64 {
+	if sent.burstCount == 1 && !outbox.areBurstsRaised() {
+		return usualTreeWeight
+	}
+	return 1
+}
+
+func (outbox *Outbox) areBurstsRaised() bool {
+	return outbox.conditions.BurstSize > ComputeBurstSize(outbox.Roster.Parameters, 1)
 }

@@ -109,16 +109,20 @@ func TestWindowsOverlapOnlyUnderLoss(t *testing.T) {
 }
 
 func TestLinkedTipsShareTheTreeLimit(t *testing.T) {
-	for otherCount, expected := range map[int]int{0: -1, 20: 3} {
+	for otherCount, expectedCounts := range map[int][]int{0: {1, -1}, 20: {1, 1, 1, 1, -1}} {
 		f, conditions := newMergingFixture(t), outbox.Conditions{BurstSize: 3}
 		first := f.submit("")
 		for range 3 {
 			f.takeBurst(conditions, 10)
 		}
 		f.receive(first)
-		f.receiveForeignTips(otherCount)
-		if f.submit(""); f.takeBurst(conditions, 10) != expected {
-			t.Errorf("after %d other tips, the second tip does not have %d trees", otherCount, expected)
+		for _, expected := range expectedCounts {
+			f.receiveForeignTips(otherCount)
+			later := f.submit("")
+			if actual := f.takeBurst(conditions, 10); actual != expected {
+				t.Errorf("after %d other tips, a later tip has %d trees; expected %d", otherCount, actual, expected)
+			}
+			f.receive(later)
 		}
 	}
 }
