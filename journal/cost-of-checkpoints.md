@@ -134,6 +134,7 @@ Every refusal came from a desk that had been down earlier in the run:
 
 - **Starting.** The desk had not agreed on the time, reached a majority, caught up or checked its channels. The same number of busy answers came within 20 s of a return, most of them within 5 s.
   They alone are 1.0 to 1.4% of the submissions at 89cc88c, and the runner does not repeat them.
+  Such a submission now waits at its node. One simulated run of `peak.toml` with 3,000 peers then had no busy answer in 2,778. The start itself is no faster.
 - **No token.** The network required tokens in every run of 89cc88c, although nobody flooded. The same number of busy answers came 45 s or more after a return. What began the rationing was not recorded.
 - **Channel exhausted.** All but 2 of the 125 errors at 89cc88c named the anonymity budget.
 

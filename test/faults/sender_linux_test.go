@@ -108,6 +108,13 @@ func TestChannelOutlastsARestart(t *testing.T) {
 			nodes[5].Restart()
 			nodes[5].Store(anonymous)
 		}},
+		{Name: "SubmittedDuringTheStart", Spec: Spec{Relays: 6}, Run: func(network *Network, nodes Group) {
+			nodes[5].Broadcast(anonymous)
+			nodes[5].Stop()
+			nodes[5].Launch()
+			nodes[5].WaitForAPI()
+			network.WaitUntilAccepted(minute, nodes[5].Submit(single), nodes[5].Submit(anonymous))
+		}},
 		{Name: "Among1000Members", Spec: largeNetwork, IsLong: true, Run: restartInLargeNetwork},
 	})
 }
