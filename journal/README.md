@@ -56,6 +56,7 @@ The [bugs](bugs/README.md) have an index of their own.
 ## The monitor
 
 - [A directory that times its bitmaps](bitmap-timing.md)
+- [Countersigned bitmaps, and audits of the relays that they leave out](countersigned-bitmaps.md)
 - [The monitor's failover](monitor-failover.md)
 - [The monitor under the merging tree](monitor-load.md)
 - [Deep trees, and a monitor that removes droppers](relay-monitor.md)
@@ -66,8 +67,8 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Relays that lose their port forwarding](closed-ports.md)
 - [What the fixes since 5e65a64 cost](cost-of-the-fixes.md)
 - [Datagram transport](datagram-transport.md)
-- [A flood below the threshold rate](floods-on-thin-uplinks.md)
 - [Tokens without a flood](false-floods.md)
+- [A flood below the threshold rate](floods-on-thin-uplinks.md)
 - [Gossip's latency against its floor](gossip-latency.md)
 - [Gossip's overhead and latency](gossip-overhead.md)
 - [Pushing a message while it is rare](gossip-push.md)
@@ -100,7 +101,6 @@ The [bugs](bugs/README.md) have an index of their own.
 
 - [Fault tests of the checkpoints on real processes](checkpoint-fault-tests.md)
 - [Excluding relays by their disputes](disputes.md)
-- [Countersigned bitmaps, and audits of the relays that they leave out](countersigned-bitmaps.md)
 - [How many nodes a real host carries](host-capacity.md)
 - [One harness for real processes](one-test-harness.md)
 - [Open leads](open-leads.md)
@@ -109,7 +109,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Faults on real machines](real-machine-faults.md)
 - [Review of loosened checks](review-of-loosened-checks.md)
 - [Recovering tips that strict mode refused](review-of-refusals.md)
-- [Review of the tests that the rules for branches changed](review-of-the-branch-tests.md)
+- [Review of the tests and promises from 2fe676c5 to e344a0b2](review-of-the-branch-tests.md)
 - [Review of the tests that checkpoints changed](review-of-the-checkpoints-tests.md)
 - [Review of the tests that the new trees changed](review-of-the-trees-tests.md)
 - [The simulator's engine](simulator-engine.md)

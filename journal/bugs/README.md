@@ -162,6 +162,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A full disk delayed an acceptance until the history had passed the tip](full-disk-delays-acceptance-past-history.md)
 - [On a nearly full disk, an accepted tip stayed in the outbox](full-disk-keeps-accepted-tip.md)
 - [A desk blamed its firewall for the relays' full disks](full-disks-reported-as-udp-blocked.md)
+- [A desk with a recent gap delivered nothing while the directories were down](gap-stops-delivery-without-directories.md)
 - [The documented Go package could not be used](go-package-cannot-be-fetched.md)
 - [A wrong date at half of the running relays expired all pending tips](half-of-clocks-expire-tips.md)
 - [Losing exactly half of the logs gave no gap and a long stall](half-of-logs-lost-without-gap.md)

@@ -69,13 +69,22 @@ func (inbox *Inbox) getBarHour() message.Hour {
 	return max(inbox.barHour, inbox.Log.FirstIndexedHour())
 }
 
-// isAboveBar reports whether that holds for every version of candidate. Call it after the lookup, which can raise the bar.
+// getOverdueBarHour is getBarHour for an entry that may await a verdict. Without directories, one that may lie in a gap is delivered
+// all the same unless it is behind a channel gap, which the node knows while openGaps has dropped none.
+func (inbox *Inbox) getOverdueBarHour(entry *Entry) message.Hour {
+	if inbox.now.Local.Sub(entry.AddedAt) < verdictTimeout || inbox.Chain.IsFresh(inbox.now.Local) || entry.body.Form() == message.FormRenewed ||
+		len(inbox.openGaps) == maxOpenGapCount || inbox.isBehindOpenGap(entry.body) || entry.body.Hour() < getHourAfter(inbox.migrated.MissedUntil) {
+		return inbox.getBarHour()
+	}
+	return inbox.Log.FirstIndexedHour()
+}
+
+// isAboveBar reports whether every version of candidate has an hour from barHour on. Call it after the lookup, which can raise the bar.
 // It also excludes expired hours, so that the log has keys of few hours while the chain closes none.
-func (inbox *Inbox) isAboveBar(candidate *message.Message) bool {
+func (inbox *Inbox) isAboveBar(candidate *message.Message, barHour message.Hour) bool {
 	if isSkipped, err := inbox.isBehindMigratedGap(candidate); isSkipped || err != nil {
 		return false
 	}
-	barHour := inbox.getBarHour()
 	if candidate.Form() == message.FormRenewed {
 		barHour += inbox.GetRenewalSpan()
 	} else if inbox.Log.IsMarkedRenewed(inbox.getShortID(candidate.ID())) {
@@ -101,7 +110,8 @@ func (inbox *Inbox) deliverOverdue() {
 		switch found, err := inbox.FindLogged(entry.Fingerprint, message.FormRenewed); { // A successor's ID bounds none of its hours.
 		case found.IsLogged:
 			inbox.dropPooled(entry)
-		case err == nil && inbox.isAboveBar(entry.body) && inbox.pool.deliveredSuccessors[entry.predecessor] == nil && inbox.followPredecessor(entry.body):
+		case err == nil && inbox.isAboveBar(entry.body, inbox.getOverdueBarHour(entry)) &&
+			inbox.pool.deliveredSuccessors[entry.predecessor] == nil && inbox.followPredecessor(entry.body):
 			if inbox.deliver(entry); entry.predecessor != 0 {
 				inbox.pool.deliveredSuccessors[entry.predecessor] = entry
 			}

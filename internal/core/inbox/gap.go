@@ -98,6 +98,11 @@ func (inbox *Inbox) skipPredecessor(position chain.Position, successor *message.
 		slices.ContainsFunc(inbox.slots.held[:earlierCount], func(s *slot) bool { return s.entry.body.Tag() == successor.Tag() }) {
 		return false
 	}
+	return inbox.appendChannelGap(successor)
+}
+
+// appendChannelGap appends the gap before successor. It returns false until a restart would still know of that gap.
+func (inbox *Inbox) appendChannelGap(successor *message.Message) bool {
 	gap := Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour}
 	if inbox.hasOpenGapHours() && !slices.Contains(inbox.Log.StoredProgress().OpenGaps, gap) {
 		if !slices.Contains(inbox.openGaps, gap) {
@@ -113,7 +118,7 @@ func (inbox *Inbox) skipPredecessor(position chain.Position, successor *message.
 // hasOpenGapHours reports whether a later epoch can list a message in a gap again.
 func (inbox *Inbox) hasOpenGapHours() bool { return inbox.barHour > inbox.Chain.Head().FirstOpenHour }
 
-// isBehindOpenGap recognizes a skipped message that has a second position, because its first is void or missing from the directories' index.
+// isBehindOpenGap recognizes a skipped message that is replayed, or has a second position because its first is void or missing from the directories' index.
 func (inbox *Inbox) isBehindOpenGap(candidate *message.Message) bool {
 	tag, sequence := candidate.Tag(), candidate.Sequence()
 	return candidate.Hour() < inbox.barHour && slices.ContainsFunc(inbox.openGaps, func(gap Gap) bool { return sequence <= gap.Sequence && tag == gap.Tag })

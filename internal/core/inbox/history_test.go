@@ -120,3 +120,16 @@ func TestChannelWith70000MissedMessagesPrecedesOtherHistoryAndDelaysNoNewMessage
 	}
 	d.assertLog(append([]*message.Message{live}, messages...)...)
 }
+
+func TestDeskWithAGapDeliversNewTipsButNoSkippedOneWhileTheDirectoriesAreDown(t *testing.T) {
+	d := newDesk(t)
+	channel, single := d.newChannel().SignMany(hour, 3), d.newChannel().SignMany(hour, 1)[0]
+	d.listBelowFloor(channel[0])
+	d.list(channel[1])
+	d.add(channel[1])
+	d.run(time.Minute)
+	d.crash()
+	d.add(channel[0], single, channel[2])
+	d.run(time.Minute)
+	d.assertLog(nil, nil, channel[1], single, channel[2])
+}

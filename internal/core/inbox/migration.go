@@ -173,14 +173,6 @@ func (inbox *Inbox) skipOmittedPredecessor(position chain.Position, successor *m
 	if found, err := inbox.findLoggedPredecessor(successor); found.IsLogged || err != nil {
 		return found.IsLogged
 	}
-	hour := successor.PredecessorFingerprint().Hour
-	if inbox.barHour <= hour {
-		inbox.barHour = hour + 1
-		inbox.saveProgress(true)
-	}
-	if inbox.Log.StoredProgress().BarHour <= hour {
-		return false
-	}
-	inbox.appendGap(Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: hour})
-	return true
+	inbox.barHour = max(inbox.barHour, successor.PredecessorFingerprint().Hour+1)
+	return inbox.appendChannelGap(successor)
 }

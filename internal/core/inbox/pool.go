@@ -205,7 +205,7 @@ func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
 			inbox.pool.refusedAt.Set(key, inbox.now.Local) // RateOffer does not find another version.
 			return ResultDuplicate
 		}
-		isDeliverable = err == nil && isOriginalFirst(added) && inbox.isAboveBar(added)
+		isDeliverable = err == nil && isOriginalFirst(added) && inbox.isAboveBar(added, inbox.getBarHour())
 	}
 	if !isDeliverable && !hasRoom(inbox.pool.bufferedCount, maxBufferedCount, added.HasToken()) {
 		inbox.pool.refusedAt.Set(key, inbox.now.Local)

@@ -31,7 +31,7 @@ func (recorder *Recorder) RecordDeliveredHour(at time.Duration, delivered *Messa
 }
 
 // checkBars checks the half of invariant 6 that concerns the bar. A delivery had no position if it
-// precedes the listing, or if the node has given that position up.
+// precedes the listing, or if the node has given that position up. Without checkpoints, one is permitted after verdictTimeout.
 func (checker *Checker) checkBars(report *Report, placements []placement) {
 	var found finding
 	lastEpoch := checker.chain.epochs[len(checker.chain.epochs)-1]
@@ -43,7 +43,8 @@ func (checker *Checker) checkBars(report *Report, placements []placement) {
 			for _, delivery := range suffix.deliveries {
 				placed := placements[delivery.number]
 				isInGap := placed.isListed && givenUp.Contains(placed.position) && recorder.gaps.Contains(placed.position)
-				if delivery.hour < header.BarHour && (delivery.at < placed.listedAt || isInGap) {
+				isOverdue := delivery.at >= checker.broadcasts[delivery.number].submittedAt+verdictTimeout
+				if delivery.hour < header.BarHour && !isOverdue && (delivery.at < placed.listedAt || isInGap) {
 					found.add(1, "peer %d, broadcast %d", peer, delivery.number)
 				}
 			}
