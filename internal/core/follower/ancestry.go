@@ -1,6 +1,9 @@
 package follower
 
-import "treecast/internal/format/chain"
+import (
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+)
 
 // A signature shows that a checkpoint was on some branch, and only Header.HistoryHash that it is on the head's. So after
 // skipped positions or a new epoch, the follower checks the hashes from the head backward, until it reaches a checkpoint
@@ -16,6 +19,19 @@ type ancestry struct {
 	unverified chain.Range
 	// expectedHash is the history's hash at unverified.End.
 	expectedHash chain.Hash
+	// ownFloor and ownFloorTime are those of the head before the check. An earlier checkpoint has been fetched since, and proves nothing.
+	ownFloor     chain.Position
+	ownFloorTime clock.Network
+	// isForked: the node's branch is known to part from the head's somewhere.
+	isForked bool
+}
+
+// Undoer has the node forget what it has matched to abandoned positions. Its functions return false while a read is in progress.
+type Undoer struct {
+	// UndoPositions reads their checkpoints.
+	UndoPositions func(chain.Range) bool
+	// UndoBefore applies to all positions before end. Those above the node's floor were listed after floorTime.
+	UndoBefore func(end chain.Position, floorTime clock.Network) bool
 }
 
 // GetUnverified returns the value from which New resumes.
@@ -40,13 +56,15 @@ func (follower *Follower) expectHistory(end chain.Position, hash chain.Hash) {
 	}
 	if follower.unverified.End > 0 {
 		verifiedEnd = follower.unverified.First
+	} else {
+		follower.ancestry = ancestry{ownFloor: follower.head.Floor, ownFloorTime: follower.head.FloorTime}
 	}
 	follower.setUnverified(chain.Range{First: min(verifiedEnd, end), End: end}, hash)
 }
 
 // setUnverified ends the check at a zero hash, with which the chain starts, or restarts after a discarded history.
 func (follower *Follower) setUnverified(unverified chain.Range, expectedHash chain.Hash) {
-	if follower.ancestry = (ancestry{unverified, expectedHash}); expectedHash == (chain.Hash{}) {
+	if follower.unverified, follower.expectedHash = unverified, expectedHash; expectedHash == (chain.Hash{}) {
 		follower.ancestry = ancestry{}
 	}
 }
@@ -60,6 +78,9 @@ func (follower *Follower) VerifyAncestors() {
 			return
 		case checkpoint != nil && checkpoint.ExtendHistoryHash() != follower.expectedHash:
 			follower.abandonPositions(checkpoint.Listed)
+			return
+		case follower.isForked && unverified.First > 0 && (checkpoint == nil || checkpoint.Listed.First < follower.ownFloor):
+			follower.abandonBefore(unverified.First)
 			return
 		case checkpoint == nil || unverified.IsEmpty():
 			follower.ancestry = ancestry{}
@@ -85,14 +106,25 @@ func (follower *Follower) prepareReplacement(added *chain.Checkpoint) bool {
 // abandonPositions returns false, and keeps the positions, while a read is in progress.
 func (follower *Follower) abandonPositions(abandoned chain.Range) bool {
 	abandoned.End = min(abandoned.End, follower.unverified.End)
-	if !follower.undoPositions(abandoned) {
+	if !follower.undoer.UndoPositions(abandoned) {
 		return false
 	}
+	follower.forgetCheckpoints(abandoned)
+	return true
+}
+
+// abandonBefore ends the search for a fork that lies before all checkpoints which the node can compare.
+func (follower *Follower) abandonBefore(end chain.Position) {
+	if follower.undoer.UndoBefore(end, follower.ownFloorTime) {
+		follower.forgetCheckpoints(chain.Range{End: end})
+	}
+}
+
+func (follower *Follower) forgetCheckpoints(abandoned chain.Range) {
 	for len(follower.recent) > 1 && follower.recent[0].Listed.First < abandoned.End {
 		follower.recent = follower.recent[1:]
 	}
 	follower.stored.Remove(abandoned)
-	follower.unverified.First = min(follower.unverified.First, abandoned.First)
+	follower.unverified.First, follower.isForked = min(follower.unverified.First, abandoned.First), true
 	follower.firstAbandoned = min(follower.firstAbandoned, abandoned.First)
-	return true
 }

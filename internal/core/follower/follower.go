@@ -29,8 +29,7 @@ type Follower struct {
 
 	ancestry
 	firstAbandoned chain.Position
-	// undoPositions has the node forget what it has matched to them. It returns false while a read is in progress.
-	undoPositions func(chain.Range) bool
+	undoer         Undoer
 }
 
 type arrival struct {
@@ -40,10 +39,10 @@ type arrival struct {
 }
 
 // New returns a Follower that resumes from a stored epoch and head, which may be nil, and a result of GetUnverified.
-func New(network keys.NetworkID, store Store, epoch *chain.Epoch, head *chain.Checkpoint, unverified chain.Range, undoPositions func(chain.Range) bool) *Follower {
+func New(network keys.NetworkID, store Store, epoch *chain.Epoch, head *chain.Checkpoint, unverified chain.Range, undoer Undoer) *Follower {
 	follower := &Follower{
 		network: network, store: store, epoch: epoch, head: &chain.Header{}, stored: store.ListCheckpointRanges(),
-		firstAbandoned: chain.MaxPosition, undoPositions: undoPositions,
+		firstAbandoned: chain.MaxPosition, undoer: undoer,
 	}
 	if head != nil {
 		follower.head, follower.recent = &head.Header, []arrival{{Checkpoint: head}}
@@ -86,6 +85,7 @@ func (follower *Follower) AlignFork(fork chain.Fork) (chain.Fork, error) {
 // SwitchBranch continues from base, under the present epoch or a higher one. It forgets the checkpoints from validEnd on, which is aligned.
 func (follower *Follower) SwitchBranch(epoch *chain.Epoch, base *chain.Header, validEnd chain.Position) {
 	follower.expectHistory(base.Listed.End, base.ExtendHistoryHash())
+	follower.isForked = follower.isForked || epoch == follower.epoch || validEnd < epoch.FindFork(follower.epoch).End
 	if follower.epoch != nil {
 		if validEnd < epoch.GetValidEnd(follower.epoch.ID()) {
 			follower.firstAbandoned = min(follower.firstAbandoned, validEnd)

@@ -86,7 +86,7 @@ func (inbox *Inbox) undoVoidPositions() (err error) {
 		change.isAligned, change.undoneEnd = true, change.fork.End
 	}
 	if head.Floor > change.fork.End { // The node has dropped the checkpoints that name those messages.
-		return inbox.undoDeliveriesSince(change.fork.Time.Add(-verdictTimeout))
+		return inbox.undoDeliveriesSince(change.fork.Time)
 	}
 	for ; change.undoneEnd < head.Listed.End; change.undoneEnd++ {
 		if err := inbox.undoDelivery(change.undoneEnd, change.head == nil); err != nil {
@@ -106,6 +106,20 @@ func (inbox *Inbox) undoAbandoned(abandoned chain.Range) bool {
 		inbox.done.Remove(chain.Range{First: position, End: position + 1})
 	}
 	inbox.reopenPositions(abandoned)
+	inbox.saveProgress(true)
+	return true
+}
+
+// undoBefore implements follower.Undoer.UndoBefore.
+func (inbox *Inbox) undoBefore(end chain.Position, floorTime clock.Network) bool {
+	if inbox.undoDeliveriesSince(floorTime) != nil {
+		return false
+	}
+	for _, listed := range inbox.relisted {
+		inbox.void.Unlisted.Remove(listed)
+	}
+	inbox.withdrawCompleteness(0)
+	inbox.reopenPositions(chain.Range{End: end})
 	inbox.saveProgress(true)
 	return true
 }

@@ -101,7 +101,8 @@ func New(config Config) *Inbox {
 		Config: config, salt: config.Log.Salt(), pool: newPool(), earlyKeys: newEarlyKeySet(), slots: newSlotTable(),
 		declined: newDeclinedOffers(),
 	}
-	inbox.Chain = follower.New(config.Roster.NetworkID(), config.Log, stored.Epoch, stored.Head, stored.Unverified, inbox.undoAbandoned)
+	undoer := follower.Undoer{UndoPositions: inbox.undoAbandoned, UndoBefore: inbox.undoBefore}
+	inbox.Chain = follower.New(config.Roster.NetworkID(), config.Log, stored.Epoch, stored.Head, stored.Unverified, undoer)
 	inbox.restoreProgress(stored)
 	inbox.restoreMigration()
 	return inbox

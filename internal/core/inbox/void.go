@@ -59,13 +59,13 @@ func (inbox *Inbox) undoDelivery(position chain.Position, isInOrder bool) error 
 	return err
 }
 
-// undoDeliveriesSince makes all messages unlisted that the log has from start on.
+// undoDeliveriesSince makes all messages unlisted that can have been listed from start on. Most were delivered before their listing.
 func (inbox *Inbox) undoDeliveriesSince(start clock.Network) (err error) {
 	first, end := inbox.Log.Start(), inbox.Log.End()
 	earlierCount := sort.Search(int(end-first), func(offset int) bool {
 		appendTime, readErr := inbox.Log.ReadAppendTime(first + Position(offset))
 		err = cmp.Or(err, readErr)
-		return appendTime >= start
+		return appendTime >= start.Add(-verdictTimeout)
 	})
 	if err == nil {
 		inbox.markUnlisted(first+Position(earlierCount), end)
