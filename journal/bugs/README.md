@@ -287,6 +287,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A recovery from outdated rosters with a new signing key undid revocations](outdated-recovery-with-new-keys.md)
 - [A new Go client with an outdated URL gave its token to a forwarding listener](outdated-url-reveals-token.md)
 - [An output error hid a violation](output-error-hides-violation.md)
+- [Positions of an abandoned branch stayed done](overlapped-checkpoint-stays-done.md)
 - [Overlapping faults were dropped silently](overlapping-faults-are-dropped.md)
 - [On a full disk, the 129th sealed receipt blocked every erasure](padding-exceeds-erasure-reserve.md)
 - [`rotate-signing-key` on a partitioned host undid the standby's revocation](partitioned-rotation-undoes-revocation.md)

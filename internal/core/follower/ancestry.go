@@ -90,17 +90,22 @@ func (follower *Follower) VerifyAncestors() {
 	}
 }
 
-// prepareReplacement reports whether a checkpoint below the head can be stored. It first abandons what that
-// would overwrite, because VerifyAncestors could no longer find the difference.
+// prepareReplacement reports whether a checkpoint below the head can be stored. It first abandons each one that it
+// overlaps, because VerifyAncestors could no longer find the difference.
 func (follower *Follower) prepareReplacement(added *chain.Checkpoint) bool {
 	if added.Listed.End > follower.unverified.End {
 		return added.Listed.First >= follower.unverified.End
 	}
-	replaced, err := follower.store.ReadCheckpoint(added.Listed.First)
-	if replaced == nil || replaced.Hash() == added.Hash() {
-		return err == nil
+	overlapped := chain.Range{First: chain.MaxPosition}
+	for position := added.Listed.First; position < added.Listed.End; position++ {
+		switch replaced, err := follower.ReadApplied(position); {
+		case err != nil:
+			return false
+		case replaced != nil && replaced.Hash() != added.Hash():
+			overlapped, position = chain.Range{First: min(overlapped.First, replaced.Listed.First), End: replaced.Listed.End}, replaced.Listed.End-1
+		}
 	}
-	return follower.abandonPositions(chain.Range{First: replaced.Listed.First, End: added.Listed.End})
+	return overlapped.IsEmpty() || follower.abandonPositions(overlapped)
 }
 
 // abandonPositions returns false, and keeps the positions, while a read is in progress.

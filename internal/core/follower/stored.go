@@ -52,6 +52,9 @@ func (follower *Follower) ReadApplied(position chain.Position) (*chain.Checkpoin
 			return known.Checkpoint, nil
 		}
 	}
+	if !follower.stored.Contains(position) { // The store may still have an abandoned one.
+		return nil, nil
+	}
 	return follower.store.ReadCheckpoint(position)
 }
 

@@ -59,7 +59,7 @@ func (inbox *Inbox) finishBranchChange() bool {
 		inbox.rememberVoidBranch(chain.Branch{Epoch: voidEpoch, Head: voidHead.GetSignedHeader()}, change.fork.End)
 	}
 	inbox.withdrawCompleteness(change.fork.Time)
-	inbox.change, inbox.relisted = branchChange{}, nil
+	inbox.change, inbox.newMatches = branchChange{}, matchSet{}
 	inbox.replication, inbox.history.end = replication{logEnd: inbox.Log.End()}, change.base.Listed.End
 	if inbox.reopenPositions(chain.Range{First: change.fork.End, End: chain.MaxPosition}); change.head != nil {
 		_ = inbox.HandleCheckpoint(inbox.now, change.head) // It has been verified.
@@ -115,7 +115,7 @@ func (inbox *Inbox) undoBefore(end chain.Position, floorTime clock.Network) bool
 	if inbox.undoDeliveriesSince(floorTime) != nil {
 		return false
 	}
-	for _, listed := range inbox.relisted {
+	for _, listed := range inbox.newMatches.logged {
 		inbox.void.Unlisted.Remove(listed)
 	}
 	inbox.withdrawCompleteness(0)

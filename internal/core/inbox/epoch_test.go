@@ -3,6 +3,7 @@ package inbox_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -274,6 +275,7 @@ func TestCheckpointThatAnotherLineageDoesNotContainIsPooledAgain(t *testing.T) {
 					d.add(messages...)
 				}
 				void := d.signer.Listed
+				other.MinEpochID = 10
 				other.StartEpoch(0)
 				d.listBranch(other, shape)
 				d.signer = other
@@ -336,4 +338,38 @@ func TestOnlyDirectoryOfThePreviousEpochCannotForgeALoss(t *testing.T) {
 		violation = errors.New("the log has a gap that ends in a year")
 	}
 	knownbug.ExpectFailure(t, "previous-directory-forges-loss", violation)
+}
+
+// Neighbors that are still on the abandoned branch answer with its checkpoints, which can overlap the others in any way.
+func TestMajoritysBranchIsCompleteAfterAnyMixOfBothBranches(t *testing.T) {
+	network := newTestNetwork(t)
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		drawShape := func() []int {
+			return []int{1 + random.IntN(5), 1 + random.IntN(2), 1 + random.IntN(5), 1 + random.IntN(2)}
+		}
+		d, majority := newDeskOf(t, network), chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+		abandoned := d.signer
+		d.listBranch(abandoned, drawShape())
+		d.receive(abandoned.Checkpoints[:1+random.IntN(4)]...)
+		d.add(abandoned.Listed...)
+		d.run(12 * time.Second) // The unlisted successors are delivered early.
+		d.signer = majority
+		d.listBranch(majority, append(drawShape(), 0, 0))
+		both := slices.Concat(abandoned.Checkpoints, majority.Checkpoints)
+		if majority.Replicate(); seed%2 == 0 {
+			d.HandleEpoch(d.now, majority.StartEpoch(len(majority.Checkpoints)))
+		}
+		d.tick()
+		d.list()
+		for range 20 {
+			if _ = d.HandleCheckpoint(d.now, both[random.IntN(len(both))]); random.IntN(4) == 0 {
+				d.run(tickInterval)
+			}
+		}
+		d.fetchBranch(majority)
+		if expected := len(abandoned.Listed) + len(majority.Listed); int(d.log.End()) != expected || d.CountPooled() != len(abandoned.Listed) {
+			t.Errorf("seed %d: %d messages are logged and %d pooled; expected %d and %d", seed, d.log.End(), d.CountPooled(), expected, len(abandoned.Listed))
+		}
+	}
 }

@@ -88,10 +88,10 @@ type Inbox struct {
 	void        Void
 	// This process has pooled Void.Unlisted up to unlistedCursor.
 	unlistedCursor Position
-	// relisted has the log positions that were matched during the present verification. Their earlier position may turn out to be void.
-	relisted chain.RangeSet
-	skips    skipState
-	declined declinedOffers
+	// newMatches date from the present verification, which may find that those messages also have a void position.
+	newMatches matchSet
+	skips      skipState
+	declined   declinedOffers
 }
 
 // New returns an Inbox that resumes from the log's stored Progress.

@@ -51,7 +51,7 @@ func (inbox *Inbox) undoDelivery(position chain.Position, isInOrder bool) error 
 	}
 	listing := checkpoint.GetListing(position)
 	found, err := inbox.FindLogged(listing.Fingerprint(), message.FormRenewed)
-	if found.IsLogged && !found.IsSkipped && (inbox.change.epoch != nil || !inbox.relisted.Contains(chain.Position(found.Position))) {
+	if found.IsLogged && !found.IsSkipped && (inbox.change.epoch != nil || !inbox.newMatches.hasOtherListing(position, found.Position)) {
 		if inbox.markUnlisted(found.Position, found.Position+1); isInOrder && inbox.CountPooled() < maxRelistedCount {
 			inbox.restoreEarlyKey(EarlyKey{message.NewFingerprint(found.Hour, listing.ID), found.Position, true})
 		}
@@ -78,13 +78,21 @@ func (inbox *Inbox) markUnlisted(first, end Position) {
 	inbox.unlistedCursor = min(inbox.unlistedCursor, first)
 }
 
+// matchSet has positions of the chain, and those of their messages in the log.
+type matchSet struct{ positions, logged chain.RangeSet }
+
+func (set *matchSet) hasOtherListing(position chain.Position, logged Position) bool {
+	return set.logged.Contains(chain.Position(logged)) && !set.positions.Contains(position)
+}
+
 // markListed records that position lists the message at a log position.
 func (inbox *Inbox) markListed(position chain.Position, logged Position) {
 	inbox.void.Unlisted.Remove(getLogRange(logged, logged+1))
 	if unverified := inbox.Chain.GetUnverified(); unverified.End == 0 {
-		inbox.relisted = nil
+		inbox.newMatches = matchSet{}
 	} else if position >= unverified.First {
-		inbox.relisted.Add(getLogRange(logged, logged+1))
+		inbox.newMatches.positions.Add(chain.Range{First: position, End: position + 1})
+		inbox.newMatches.logged.Add(getLogRange(logged, logged+1))
 	}
 }
 
