@@ -6,6 +6,5 @@ On real processes, three nodes that left a losing branch missed two accepted tip
 Simulated rollbacks of all running nodes showed a second way, in 4 of 300 runs: the check of the hashes ended at the floor, also if the fork lay below it.
 
 **Fix.** A fetched checkpoint first undoes each one that it overlaps. If a known fork lies before all checkpoints that the node can compare, it undoes all earlier positions.
-After a time gap, a successor also needs its predecessor in the log, or a channel gap, whatever its position says.
 
 Tests: `TestMajoritysBranchIsCompleteAfterAnyMixOfBothBranches`, and the kept schedules `fork-below-the-own-floor.toml` and `predecessor-on-a-branch-below-the-floor.toml`.
