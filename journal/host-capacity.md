@@ -21,3 +21,8 @@ Other processes and the kernel's threads took 0.5 to 1.3 cores, and the hypervis
 
 **Decision.** The limit protects against routers that drop large packets silently, so it no longer applies within the subnet of an interface with jumbo frames. Paths across the Internet keep it, and gain nothing.
 Probing each path would save them 16% of the packets, but cost a timeout per link behind such a router, and was not built.
+
+## The full rate over real paths
+
+**Question.** Do 2,000 nodes carry 200 tips/s with a p99 of 6 s over paths with 80 ms, loss and an MTU of 1,500, and what do a power cut, lost hosts and a partition cost? One machine carries half as many nodes,
+and has neither real delays nor a power cut. By the packet rates above, a host takes 50 members, so the run needs 40.
