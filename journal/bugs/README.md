@@ -146,6 +146,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk dropped most of its first stock of tokens after an outage](first-stock-dropped-after-outage.md)
 - [Two tests that failed by chance](flaky-tests.md)
 - [In a flood, a node with one honest neighbor got tips 2 minutes late](flood-delays-tips-with-one-holder.md)
+- [The floor passed a tip as soon as it was replicated](floor-passes-tip-at-replication.md)
 - [`Follow` hung on a stalled stream](follow-hangs-on-stalled-stream.md)
 - [`Follow` repeated a request that could never succeed](follow-hides-request-errors.md)
 - [A nonce file of another user made every write of the outbox fail](foreign-nonce-file-blocks-outbox.md)

@@ -27,6 +27,8 @@ type segment struct {
 	Hash            chain.Hash
 	FirstTime, Time clock.Network
 	Size            uint64
+	// ReplicatedAt is the Time of the checkpoint that has declared it replicated, from which its age counts.
+	ReplicatedAt clock.Network
 	// BarHour exceeds the hour of each listing.
 	BarHour message.Hour
 	// LoggedUntil is that of the last imported batch, or 0 after the import and in an inherited segment.
@@ -44,7 +46,7 @@ type hourClosing struct {
 func (s *state) inheritHistory() {
 	base := &s.header
 	if base.ReplicatedEnd > base.Floor {
-		s.history = []segment{{Height: base.ReplicatedHeight, End: base.ReplicatedEnd, Time: base.ReplicatedTime, BarHour: message.GetHour(base.ReplicatedTime) + 2}}
+		s.history = []segment{{Height: base.ReplicatedHeight, End: base.ReplicatedEnd, Time: base.ReplicatedTime, ReplicatedAt: base.Time, BarHour: message.GetHour(base.ReplicatedTime) + 2}}
 	}
 	if base.Height > base.ReplicatedHeight {
 		s.unreplicated = []segment{{Height: base.Height, End: base.Listed.End, Hash: base.ExtendHistoryHash(), Time: base.Time, BarHour: message.GetHour(base.Time) + 2}}
@@ -84,12 +86,12 @@ func (s *state) extendHistory(added segment) {
 // advanceFloor passes each segment that lies entirely beyond the history's size or duration.
 func (s *state) advanceFloor() {
 	var laterSize uint64
-	for _, kept := range s.history {
-		laterSize += kept.Size
+	for index, kept := range s.history {
+		laterSize, s.history[index].ReplicatedAt = laterSize+kept.Size, cmp.Or(kept.ReplicatedAt, s.header.Time)
 	}
 	for header := &s.header; len(s.history) > 0; s.history = s.history[1:] {
 		oldest := s.history[0]
-		if laterSize -= oldest.Size; laterSize < s.parameters.HistorySize && header.ReplicatedTime.Sub(oldest.Time) <= s.parameters.HistoryDuration {
+		if laterSize -= oldest.Size; laterSize < s.parameters.HistorySize && header.ReplicatedTime.Sub(oldest.ReplicatedAt) <= s.parameters.HistoryDuration {
 			return
 		}
 		if oldest.End <= header.Import.End {

@@ -139,9 +139,22 @@ func TestRepeatOfAMessageBelowTheFloorIsSetAside(t *testing.T) {
 	f := newFixture(t, 1)
 	originals, renewed := f.newChannel().SignVersions(f.getHour(), f.getHour()+100, 1)
 	f.assertVerdicts(originals, []chain.Position{0})
+	f.sealAfter(time.Second)
 	f.sealAfter(100 * time.Hour)
 	f.sealAfter(time.Second)
 	f.assertVerdicts(renewed, nil, chain.ReasonListed)
+}
+
+func TestHistoryOfAMessageStartsAtItsReplication(t *testing.T) {
+	f := newFixture(t, 1)
+	f.sealAfter(time.Second, f.newChannel().Sign(f.getHour(), "tip"))
+	f.sealAfter(2 * time.Hour)
+	for _, expected := range []chain.Position{0, 1} {
+		f.sealAfter(40 * time.Minute)
+		if floor := f.sealAfter(time.Second).Floor; floor != expected {
+			t.Errorf("the floor is %d; expected %d", floor, expected)
+		}
+	}
 }
 
 func TestOrphansAreBoundedAndExpire(t *testing.T) {
@@ -348,6 +361,7 @@ func TestBarCoversEveryCheckpointOfAMergedSegment(t *testing.T) {
 	hour := f.getHour()
 	f.sealAfter(time.Second, f.newChannel().Sign(hour, "present"))
 	f.sealAfter(time.Second, f.newChannel().Sign(hour-5, "earlier"))
+	f.sealAfter(time.Second)
 	f.sealAfter(2 * time.Hour)
 	if head := f.sealAfter(time.Second); head.Floor != 2 || head.BarHour != hour+1 {
 		t.Errorf("Floor is %d and BarHour %d; expected 2 and %d", head.Floor, head.BarHour, hour+1)
