@@ -58,3 +58,26 @@ Four details came from asking what a corrupt monitor could do with the audit.
 
 `TestChannelBudgetKeepsThePromiseAtEveryPaceAndOverSmallPools` checks the charge of each level against the full model, with no more colluders out than the level states.
 A credit of the full eighth named up to 5.5% there, so nodes count a tenth per level.
+
+Each row is one simulation of 1,000 peers, with seed 7001 unless stated. No tip failed in any of them.
+
+| Scenario | Channels | Named, with the upper end |
+|---|---|---|
+| `newsrooms.toml`, seed 1, before | 415 ended early, after 3 tips | 0.2% (0.5) |
+| The same afterwards, with a credit of an eighth | None ended early | 0.1% (0.8) |
+| `excluded-droppers.toml` | 415 of 423 reached 15, and none ended early | 0.2% (1.3) |
+| The same with `frame` 0.3, which got 16% of the honest relays and half of the colluders excluded | **They ended after 3 or 4** | 0.4% (0.8) |
+| `decoy-droppers.toml`, whose monitor claims level 3 | They ended after 13 or 14 | 0.4% (1.5) |
+| The same with five times the victims, and a credit of an eighth | They ended after 6 to 10 | 0.3% (1.0) |
+| `split-directory.toml` with halved phases | They ended after 7 or 8, because the monitor shrinks the pools | 0.6% (1.3) |
+
+In the control `split-views.toml`, `split_view` named 66% with a stolen second key, and none of 59 channels without it.
+
+Among 1,000 real processes with a fifth dropping and a tenth offline, all 26 channels reached 15 tips, and all 390 tips were accepted. Other jobs filled the machine, so that run had rounds of 1,650 ms, slots of 600 ms and a warm-up of 130 s.
+Its hop success was still only 0.64 to 0.96, and its latency says nothing.
+
+## Failures on the way
+
+- The simulator counted audit probes as a sender's copies, and reported P5 as broken. It now deducts one cell for each three requests of a report.
+- A run of 1,000 real processes on a machine that was already full collapsed. About a sixth of the cells were late or unsent from the start, exclusion took until second 35, and 358 of 555 tips stayed pending.
+  The former build was not run under that load.

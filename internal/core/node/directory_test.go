@@ -139,3 +139,15 @@ func TestRosterWithoutADirectoryHasNoBitmap(t *testing.T) {
 		no_directory = true
 		phase = [{duration_s = 25, rate = 1, payload_size = 8}]`, nil))
 }
+
+// The monitor is down for a moment only so that the second fault spares it.
+func TestMonitorAndOneOtherDirectoryKeepBitmapsCurrent(t *testing.T) {
+	taps := simulateMonitor(t, `
+		drain_limit_s = 1
+		allow_pending = true
+		fault = [{kind = "directory_loss", at_s = 0, duration_s = 0.5}, {kind = "directory_loss", at_s = 0.1, count = 4}]
+		phase = [{duration_s = 40, rate = 1, payload_size = 8}]`, nil)
+	if checkSigners(t, taps[5:], 0); taps[19].status.Chain.IsFresh {
+		t.Error("checkpoints still arrive; expected no quorum")
+	}
+}
