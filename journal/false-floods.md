@@ -44,6 +44,8 @@ A flood below the threshold is no longer noticed if only the directories are too
 ## Result
 
 `treecast-lab cost` at 5,000/s for 100 s, on a machine with a load average of 60 to 90, refused 28,418 tips before, and delivered all afterwards, in one run each.
+**Two runs of 10 minutes still failed,** at load averages of up to 750. In the one that was traced, no tokens were required, but the pools filled within a minute. The directories then listed only about 2,300 tips/s,
+also after the load average had fallen to 100. The cause of that rate was not examined.
 
 The same 1,000 processes ran alternately on an idle virtual machine with 32 AMD EPYC cores, both with the logging. The second build is 783b3af with the five commits up to ae59413.
 It also has a cheaper header cipher, that limit on requests, and colluders with a node's runtime settings, so the gain in CPU time is not this change's alone.

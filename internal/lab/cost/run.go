@@ -114,7 +114,7 @@ func measureCluster(parent context.Context, cluster *devnet.Cluster, options Opt
 	// The first pause also lets the nodes write their allocations.
 	for isDrained := false; !isDrained; isDrained = deliveries.countMissing() == 0 {
 		if time.Since(until) > drainTimeout {
-			return Report{}, fmt.Errorf("%d deliveries are missing %v after the load; the last node refused %d tips, as it does once an overload makes tokens necessary",
+			return Report{}, fmt.Errorf("%d deliveries are missing %v after the load; the last node refused %d tips, as it does while its pool is full or tokens are required",
 				deliveries.countMissing(), drainTimeout, last[len(last)-1].counters["messages_rejected"])
 		}
 		if wait.Sleep(ctx, time.Second) != nil {
