@@ -268,6 +268,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk that became a relay claimed the tips that it had skipped](new-relay-claims-skips.md)
 - [Relays that joined together never delivered an older channel](new-relays-drop-old-channel.md)
 - [A tip with many missing predecessors waited for the whole catch-up](new-tips-wait-for-catch-up.md)
+- [A flood blocks restarted desks while a new monitor lacks the token key](no-issuer-after-a-replacement.md)
 - [The service discarded the confirmation of `recover --no-network`](no-network-confirmation-discarded.md)
 - [After `recover --no-network`, a later `recover` dropped a revocation](no-network-drops-revocation.md)
 - [After `recover --no-network`, a host could sign more rosters than its standby skips](no-network-exceeds-serial-gap.md)
