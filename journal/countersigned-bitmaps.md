@@ -81,3 +81,15 @@ Its hop success was still only 0.64 to 0.96, and its latency says nothing.
 - The simulator counted audit probes as a sender's copies, and reported P5 as broken. It now deducts one cell for each three requests of a report.
 - A run of 1,000 real processes on a machine that was already full collapsed. About a sixth of the cells were late or unsent from the start, exclusion took until second 35, and 358 of 555 tips stayed pending.
   The former build was not run under that load.
+
+## A sooner activation gains nothing
+
+**A wrong guess** was that the tails of three scenarios shrink with the time until relays are left out. A patched build used each bitmap after 2 s instead of 3 s. Each figure is the p99 of one run among 3,000 peers.
+
+| Scenario | 3 s | 2 s |
+|---|---|---|
+| `turn`, seed 3401 | 13.3 s | 13.2 s |
+| `host-loss`, seed 3401 | 10.8 s | 10.9 s |
+
+The likely reason is that the p99 moves in whole retries, which well over 1% of the tips need either way. The change was rejected, because agreement rests on that second.
+`directory-loss` with seed 3402 had a p99 of 7.6 s without any known retry, and 7.5 s with the fault removed, so its tail does not come from the monitor.
