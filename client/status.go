@@ -132,6 +132,8 @@ type ChainStatus struct {
 	// Epoch numbers the appointments of Directories, which are member indexes. It is 0 before the first.
 	Epoch       uint32   `json:"epoch"`
 	Directories []uint32 `json:"directories"`
+	// IsLeader: this node is the directory that leads the others.
+	IsLeader bool `json:"is_leader"`
 	// IsFresh: new checkpoints arrive. Otherwise broadcasts are delivered, but stay pending.
 	IsFresh bool `json:"is_fresh"`
 	// Height and Time are those of the newest checkpoint. Most relays have synced every message up to ReplicatedHeight.

@@ -57,7 +57,7 @@ func convertStatus(status Status) client.Status {
 		AdmissionProbability: status.AdmissionProbability,
 		PendingCount:         status.PendingCount,
 		Chain: client.ChainStatus{
-			Epoch: status.Chain.Epoch.Number(), Directories: []uint32{}, IsFresh: status.Chain.IsFresh,
+			Epoch: status.Chain.Epoch.Number(), Directories: []uint32{}, IsFresh: status.Chain.IsFresh, IsLeader: status.Directory.IsLeader,
 			Height: uint64(head.Height), ReplicatedHeight: uint64(head.ReplicatedHeight), Time: convertTime(head.Time),
 			ListedCount: uint64(head.Listed.End), MissingCount: status.Chain.MissingCount,
 			PooledCount: status.Chain.PooledCount, OldestPooledSeconds: status.Chain.OldestPooledAge.Seconds(),
