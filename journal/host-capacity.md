@@ -26,3 +26,6 @@ Probing each path would save them 16% of the packets, but cost a timeout per lin
 
 **Question.** Do 2,000 nodes carry 200 tips/s with a p99 of 6 s over paths with 80 ms, loss and an MTU of 1,500, and what do a power cut, lost hosts and a partition cost? One machine carries half as many nodes,
 and has neither real delays nor a power cut. By the packet rates above, a host takes 50 members, so the run needs 40.
+
+**The first run gave no verdict,** because I released the hosts before I had seen that their records were too large to copy at once. Its faults also came 29 s late. Only one host's samples remain:
+with 5 cores and 45 nodes it received 300 Mbit/s in 40,000 packets a second, and dropped none. Its nodes took 1.7 cores, the tunnel 0.8, other work 1.0 and the hypervisor 0.9. The median host was 87% busy, so the next run needs more cores.
