@@ -188,6 +188,8 @@ type ChainStatus struct {
 	Head  chain.Header
 	// HeadCheckpoint is nil before the epoch's first checkpoint.
 	HeadCheckpoint *chain.Checkpoint
+	// Unreplicated has the checkpoints in memory above the replicated height.
+	Unreplicated []*chain.Checkpoint
 	// HasConflict: the epoch's directories have signed two different chains.
 	HasConflict bool
 	// IsFresh: new checkpoints arrive. Otherwise broadcasts are delivered, but stay pending.

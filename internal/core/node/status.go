@@ -105,7 +105,7 @@ func (node *Node) getChainStatus(now clock.Local) ChainStatus {
 	follower := node.inbox.Chain
 	return ChainStatus{
 		Epoch: follower.Epoch(), Head: *follower.Head(), IsFresh: follower.IsFresh(now), MissingCount: node.inbox.CountMissing(),
-		HeadCheckpoint: follower.GetHeadCheckpoint(), HasConflict: follower.HasConflict(),
+		HeadCheckpoint: follower.GetHeadCheckpoint(), Unreplicated: follower.ListRecent(follower.Head().ReplicatedHeight), HasConflict: follower.HasConflict(),
 		Held: node.inbox.GetHeldRanges(), FollowedSince: node.now.Network.Add(node.catchUp.startedAt.Sub(node.now.Local)),
 		PooledCount: node.inbox.CountPooled(), OldestPooledAge: node.inbox.GetOldestPooledAge(now),
 	}

@@ -132,7 +132,7 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	}
 	if receipt.State == outbox.StateAccepted || receipt.State == outbox.StateFailed {
 		status := peer.getStatus()
-		peer.observeCheckpoints(status.Chain.HeadCheckpoint)
+		peer.observeCheckpoints(append(status.Chain.Unreplicated, status.Chain.HeadCheckpoint)...)
 		peer.simulation.checker.RecordOutcomeTime(open.number, status.Time.Network)
 	}
 	// Only a write that a crash or a pause interrupted dates an acceptance before its report.
