@@ -17,13 +17,23 @@
 - The variant of `joins_block_revocation` with 555 check-ins a second, and those of `removed_tip_is_accepted` with a cut or a kill, have no port.
 
 **Results.** In 36 faults and returns of single directories, acceptance paused for 0.46 to 2.82 s on a heavily loaded machine. The checker caught a build that records no gaps.
-The ports found [one bug](bugs/new-directories-wait-for-a-cut-off-set.md).
+The ports found three bugs: in [a replacement of directories](bugs/new-directories-wait-for-a-cut-off-set.md), in [the inbox's order](bugs/interrupted-catch-up-buries-tips.md) and in [a slow catch-up](bugs/old-heads-delay-new-tips.md).
+
+`200OrphansASecond` caught a build that counts each verdict three times. The three scenarios that withhold a tip passed on a build without gossip's penalties, bars and hedging, so they do not guard those rules.
+They do check that the tips were requested from the dishonest member.
+
+One run of 190 scenarios, with a load average of up to 500 on 32 cores, had 9 failures. One was the inbox's order, and two were the scenarios' own, the last two below.
+Five that need idle cores passed unchanged at a load of about 100: `LoadOf80PercentAfterABurst`, `AllLinksStallAt40Percent`, `SlowAndNewDesksAfterAPeak`, `SuccessorsOf6300RemovedTips` and `BackupDuringAKeyFlushAndALaterRestart`.
+FASTFEEDS
+`30ChosenIDsASecond`, `200OrphansASecond` and `FeedWithSyncsOf250Milliseconds` have also failed on a saturated machine.
 
 **Failures that were the tests' own.**
 
 - `SyncsHangAt8Of14` never ended, because strace cannot detach from a killed process whose threads it delays. The harness now kills the tracer too.
 - The bursts of `TwoBurstsOf22Feeds` and `PendingFeedLeavesTokensForTips` caused no rationing, because a desk now releases only 20 public tips a second, and the threshold is 450. They lower `max_broadcast_rate` to 300 and 100.
 - A new epoch in a network's first seconds gave every desk a gap, as documented, because half of the relays had not yet followed the chain. Those scenarios now send a tip first.
+- An upgrade in a network's first 45 s gave a gap, because the earlier release had not yet recorded its log as complete.
+- `HolderOfTheFirstVersionsReturns` rolls back all directories, which forks the chain. It now appoints others.
 
 ## The scripts
 

@@ -275,6 +275,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A partitioned host that uses a new signing key can undo its standby's revocations](no-network-fork-undoes-revocation.md)
 - [A note below a spreadsheet's list became a desk](note-becomes-desk.md)
 - [U+FFFC had no label and no warning](object-replacement-is-not-flagged.md)
+- [A returning desk fetched up to 1,024 old tips ahead of new ones](old-heads-delay-new-tips.md)
 - [Half of the previous release's claims of a removal did not count](old-relays-claims-miss-gap.md)
 - [A tip with a token of the previous key stayed pending for minutes](old-token-keeps-tip-pooled.md)
 - [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)

@@ -35,6 +35,16 @@ func TestSlowDeskSendsAndCatchesUp(t *testing.T) {
 			nodes[10].WaitForTips(deliveryTimeout, nodes[1].Broadcast(feed))
 			network.RemoveBandwidthLimits()
 		}},
+		{Name: "NewTipPrecedesAShortHistory", Spec: Spec{Relays: 7, Desks: 1}, IsLong: true, Run: func(network *Network, nodes Group) {
+			nodes[7].Stop()
+			nodes[:7].ForEach(func(sender *Node) { sender.BroadcastMany(140, largeFeed) })
+			time.Sleep(35 * second)
+			nodes[7].LimitBandwidth(800, unlimitedKbits, 24_096)
+			nodes[7].Launch()
+			time.Sleep(5 * second)
+			nodes[7].WaitForTips(5*second, nodes[1].Broadcast(single))
+			network.RemoveBandwidthLimits()
+		}},
 		{Name: "RouterLimitsUDPBursts", Spec: Spec{Relays: 10, Desks: 1}, Run: func(network *Network, nodes Group) {
 			network.CutOff(nodes[10])
 			time.Sleep(4 * second)

@@ -17,8 +17,10 @@ const (
 	// maxReplySize ends a reply of checkpoints. One more of the largest size still fits into a frame.
 	maxReplySize = 64 << 10
 	// A node is current while most outbound neighbors are at most maxHeadLag heights ahead, and for currentLifetime afterwards.
-	maxHeadLag      = chain.MaxUnreplicatedCount
-	currentLifetime = stallTimeout
+	maxHeadLag = chain.MaxUnreplicatedCount
+	// maxReplicatedListingCount bounds the old messages that a returning neighbor fetches ahead of new ones, because it got them in heads.
+	maxReplicatedListingCount = 128
+	currentLifetime           = stallTimeout
 )
 
 // headState is the node's side of following the chain.
@@ -148,11 +150,11 @@ func (gossip *Gossip) receiveCheckpoints(now clock.Instant, reply *wire.Checkpoi
 	return len(reply.Checkpoints) > 0
 }
 
-// selectHeads omits the replicated checkpoints if the neighbor is far behind and they list over a page. It
+// selectHeads omits the replicated checkpoints if the neighbor is far behind and they list many messages. It
 // needs only the others to send and to confirm, and fetches those by position without duplicates.
 func (gossip *Gossip) selectHeads(after chain.Height) []*chain.Checkpoint {
 	head, recent := gossip.Inbox.Chain.Head(), gossip.Inbox.Chain.ListRecent(after)
-	if len(recent) <= maxHeadLag || head.ReplicatedEnd <= recent[0].Listed.First+listPageSize {
+	if len(recent) <= maxHeadLag || head.ReplicatedEnd <= recent[0].Listed.First+maxReplicatedListingCount {
 		return recent
 	}
 	return gossip.Inbox.Chain.ListRecent(head.ReplicatedHeight)
