@@ -24,8 +24,9 @@ They do check that the tips were requested from the dishonest member.
 
 One run of 190 scenarios, with a load average of up to 500 on 32 cores, had 9 failures. One was the inbox's order, and two were the scenarios' own, the last two below.
 Five that need idle cores passed unchanged at a load of about 100: `LoadOf80PercentAfterABurst`, `AllLinksStallAt40Percent`, `SlowAndNewDesksAfterAPeak`, `SuccessorsOf6300RemovedTips` and `BackupDuringAKeyFlushAndALaterRestart`.
-FASTFEEDS
+`OutageOf10MinutesWithThreeFastFeeds` failed there too. Its desks had accepted their backlog, but the harness could not look up 22,000 tips in 30 s. It now times the last tip of each channel.
 `30ChosenIDsASecond`, `200OrphansASecond` and `FeedWithSyncsOf250Milliseconds` have also failed on a saturated machine.
+`NeighborsHoldTheExpiredVersion`, which rolls back all directories twice, failed in 1 of 4 runs for an unknown reason: one relay did not fetch a tip that two others held.
 
 **Failures that were the tests' own.**
 

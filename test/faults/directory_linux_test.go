@@ -205,7 +205,7 @@ func stopAllDirectories(outage time.Duration, fastFeedCount int) func(*Network, 
 		network.CheckPending(deliveryTimeout, tips...)
 		nodes[6:].WaitForTips(deliveryTimeout, tips...)
 		nodes[:6].Launch()
-		network.WaitUntilAccepted(30*second, tips...)
+		network.WaitUntilBacklogAccepted(30*second, tips...)
 	}
 }
 

@@ -30,7 +30,7 @@ func TestRenewedTipCountsOnce(t *testing.T) {
 			time.Sleep(20 * second)
 			network.Check(!bytes.Equal(readHeader(holder, tips[0]), readHeader(nodes[2], tips[0])), "the tip was not renewed")
 		}},
-		{Name: "NeighborsHoldTheExpiredVersion", Spec: spec, Run: func(_ *Network, nodes Group) {
+		{Name: "NeighborsHoldTheExpiredVersion", Spec: spec, IsLong: true, Run: func(_ *Network, nodes Group) {
 			offset := networktest.GetNextHourOffset()
 			nodes.RestartWithRetention(100 * hour)
 			nodes.RestartAt(offset)

@@ -225,6 +225,24 @@ func (network *Network) WaitUntilAccepted(timeout time.Duration, tips ...*Tip) {
 	}
 }
 
+// WaitUntilBacklogAccepted is WaitUntilAccepted for more tips than can be looked up within timeout. That applies
+// to the single tips and to the last of each channel, whose acceptance implies that of its predecessors.
+func (network *Network) WaitUntilBacklogAccepted(timeout time.Duration, tips ...*Tip) {
+	network.Helper()
+	deadline := time.Now().Add(timeout)
+	network.Nodes.ForEach(func(sender *Node) {
+		hasSuccessor := map[string]bool{}
+		for _, tip := range slices.Backward(tips) {
+			if channel := tip.submission.Channel; tip.Sender == sender && !hasSuccessor[channel] {
+				hasSuccessor[channel] = channel != ""
+				isTimely := network.Poll(time.Until(deadline), tip.lookUp) && time.Now().Before(deadline)
+				network.Check(isTimely, "a tip of %s in channel %q is not settled after %v", sender.Name, channel, timeout)
+			}
+		}
+	})
+	network.WaitUntilAccepted(hangTimeout, tips...)
+}
+
 // CheckPending checks that there are tips, and that none is accepted or fails for duration.
 func (network *Network) CheckPending(duration time.Duration, tips ...*Tip) {
 	network.Helper()
