@@ -24,7 +24,8 @@ They do check that the tips were requested from the dishonest member.
 
 One run of 190 scenarios, with a load average of up to 500 on 32 cores, had 9 failures. One was the inbox's order, and two were the scenarios' own, the last two below.
 Five that need idle cores passed unchanged at a load of about 100: `LoadOf80PercentAfterABurst`, `AllLinksStallAt40Percent`, `SlowAndNewDesksAfterAPeak`, `SuccessorsOf6300RemovedTips` and `BackupDuringAKeyFlushAndALaterRestart`.
-`OutageOf10MinutesWithThreeFastFeeds` failed there too. Its desks had accepted their backlog, but the harness could not look up 22,000 tips in 30 s. It now times the last tip of each channel.
+`OutageOf10MinutesWithThreeFastFeeds` failed there and in two further runs. In the second, its desks had accepted their backlog, but the harness could not look up 22,000 tips in 30 s, so it now times the last tip of each channel.
+In the third, beside 1,000 other processes, the directories had listed only 11,000 of 25,000 tips after 30 s. It has yet to be repeated on idle cores.
 `30ChosenIDsASecond`, `200OrphansASecond` and `FeedWithSyncsOf250Milliseconds` have also failed on a saturated machine.
 `NeighborsHoldTheExpiredVersion`, which rolls back all directories twice, failed in 1 of 4 runs for an unknown reason: one relay did not fetch a tip that two others held.
 
@@ -42,7 +43,8 @@ The entries in `bugs/` name a script as `AREA/NAME`. Of the 378 scripts, 231 wer
 
 | State | Of the 231 | Of the 147 | Meaning |
 |---|---|---|---|
-| Ported | 118 | 53 | A scenario in `test/faults` has passed |
+| Ported | 117 | 53 | A scenario in `test/faults` has passed |
+| Unproven | 1 | | `995DesksStartAfterTheFirstRoster` did not end on 6 cores, and needs a whole machine |
 | Covered | 112 | 2 | A Go test was read, and has the script's trigger and outcome, mostly within one package instead of on processes |
 | Passes | | 91 | The unchanged script passed once at commit 2fe676c. Only the test that the bug's entry names guards the fix |
 | Obsolete | 1 | 1 | Its mechanism is gone |
