@@ -315,6 +315,18 @@ Each of the 43 parser fuzz targets ran for 4 to 6 s. One failed: a log record wi
 | 32100000 | 658 | 5 from errors in the new checks of invariants 6 and 9, and 3 [needless failures of tips](bugs/late-acceptance-awaits-a-fresh-head.md) |
 | 32200000 | 1,141 | 1 more of those, and 3 reports of a missing gap. In one the checker had misdated the gap; the others passed on the next build, and were not analyzed |
 | 32300000 | 716 | None |
-| 32400000 | 1,699 | 1 tip that stayed pending, 1 error in the stricter invariant 8, and 1 [late acceptance in a minority](bugs/late-acceptance-in-a-minority.md), which is open |
+| 32400000 | 1,699 | 1 tip that stayed pending, 1 error in the stricter invariant 8, and 1 [late acceptance in a minority](bugs/late-acceptance-in-a-minority.md) |
+
+Each later sweep was stopped for a newer build or for time. No build has passed 10,000 schedules.
+
+| First seed | Commit | Schedules | Failures |
+|---|---|---|---|
+| 32600000 | 48778a5 | 3,950 | 2 [acceptances after a full disk](bugs/full-disk-delays-acceptance-past-history.md), 2 in a minority, 1 [epoch below the floor](bugs/epoch-below-the-floor.md), and 1 chain that did not resume |
+| 33000000 | 2fe676c | 1,012 | 33000164: an epoch below the floor |
+| 33100000 | With the fixes of those two bugs | 1,277 | 33100341 and 33100803: acceptances in a minority. 33100373: [a renewal stayed pooled](bugs/renewal-from-a-gap-stays-pooled.md) |
+| 33200000 | With a draft of the check of minorities | 2,873 | 33200228: an error in that draft. 33200781: the checker dated a replication by a void checkpoint. 33200389: [a missing channel gap](bugs/abandoned-position-hides-channel-gap.md) |
+| 33300000 | 19a214d with those fixes | 4,591 | 33301872: [the floor passed a new replication](bugs/floor-passes-tip-at-replication.md). 33302850: [no issuer](bugs/no-issuer-after-a-replacement.md), which is open |
+| 33300000 | The same, with the final check of minorities | The 518 of 10,000 with a partition and a corrupt directory | 33308079: the simulator missed an empty checkpoint |
+| 33400000 | ad6ee91 | 2,110 | 33400800: no issuer |
 
 A profile of 150 schedules showed no cheap way to speed them up. It is flat: the directories' timers take 18%, and no single function over 7.4%.
