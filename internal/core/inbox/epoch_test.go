@@ -373,3 +373,29 @@ func TestMajoritysBranchIsCompleteAfterAnyMixOfBothBranches(t *testing.T) {
 		}
 	}
 }
+
+// Nodes pass on only the latest loss.
+func TestGapOfALossCoversAnEarlierOneThatTheDeskHasMissed(t *testing.T) {
+	d := newDesk(t)
+	firstLostAt := d.now.Network
+	var loss chain.Branch
+	for range 2 {
+		keptCount := len(d.signer.Checkpoints)
+		d.signer.List(d.now.Network, d.newChannel().Sign(hour, "lost"))
+		d.signer.Replicate()
+		loss = chain.Branch{Epoch: d.signer.Epoch, Head: d.signer.List(d.now.Network).GetSignedHeader()}
+		d.run(time.Minute)
+		d.signer.StartEpoch(keptCount)
+		d.signer.List(d.now.Network)
+		d.signer.Replicate()
+		d.signer.List(d.now.Network)
+		d.run(time.Minute)
+	}
+	d.HandleEpoch(d.now, d.signer.Epoch)
+	d.HandleLoss(&loss)
+	d.run(time.Second)
+	d.assertLog(nil)
+	if gap, _ := d.log.ReadGap(0); gap.From > firstLostAt || gap.Until < loss.Head.ReplicatedTime {
+		t.Errorf("the gap is %+v; expected it to cover %d to %d", gap, firstLostAt, loss.Head.ReplicatedTime)
+	}
+}
