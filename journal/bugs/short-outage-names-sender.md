@@ -18,11 +18,10 @@ that has just returned are right for it. With the outbox's delays and a model of
 It does not lower the share of waiting tips for which the constant guess is right: by calculation, a minute leaves 92% named and P4 needs 2 hours. The test is `TestBroadcastsAroundAnOutageLeaveUniformlyAfterIt`.
 
 **Fixed: a second restart ended the hold** of the tips that were submitted since the return. After an outage of 14 hours among 1,000 members, 20 of 20 then left within 2 minutes, where one in 30 should.
-Such a tip is now stored with the start of the outage as its time, so the next process draws a hold for the same backlog. That needs no new field. The hold and the deferral are now one draw with two spreads, and either ends a burst that the outage has interrupted.
-The test is `TestRestartDoesNotEndTheHoldOfANewBroadcast`.
+A first fix backdated the pending tips, and so missed a restart with an idle outbox. Every desk now stores the interval within which holds end. An outage suspends and extends it, and only uptime consumes it.
+Storing the drawn hold would have dated the tips' departure, and storing the outage's start would have held a desk that restarts often for ever. The outage is dated by the stored head, because `current_until` is set only at a sender.
+The tests are `TestRestartDoesNotEndTheHoldOfANewBroadcast`, `TestRestartWithAnIdleOutboxDoesNotEndTheHold` and `TestStoredHoldIntervalShowsNoSenderAndEndsDespiteRestarts`.
 
 **Why the rest stays open.** The deferral would no longer lose an unsent tip, but it would delay every tip that meets a restart by 3.6 hours on average among 1,000 members.
 
-**A restart without a pending tip still ends the hold**, because only a record stores its backlog. Of the tips that were submitted after such a restart, 20 of 20 left within 2 minutes of the return.
-
-Expected failures: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage` and `TestRestartWithAnIdleOutboxDoesNotEndTheHold`.
+Expected failure: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage`.

@@ -26,16 +26,57 @@ const (
 	hourlyReturnShare = 0.01
 	// maxTickInterval is exceeded only if the process was paused or its host suspended.
 	maxTickInterval = 10 * time.Second
+	// maxUndatedUptime bounds the uptime that a start mistakes for a part of the outage, if the directories were down.
+	maxUndatedUptime = 10 * time.Second
 )
 
 // DeferralReason describes the state in which Outbox.HasDeferred is true.
 const DeferralReason = "a broadcast follows an outage of this node or has had many attempts, and is deferred " +
 	"by up to an hour, or 8 in a network of under 7,200 members, so that its arrival does not reveal its sender; keep the node running"
 
+// HoldInterval is the interval within which holds end. Only time in which the node is ready consumes
+// it. It depends on neither the outbox's content nor the drawn hold, so the stored value shows no sender.
+type HoldInterval struct {
+	From, Until clock.Network
+	// IsSuspended: the node has not been ready since From.
+	IsSuspended bool
+}
+
+func (interval HoldInterval) getDuration() time.Duration { return interval.Until.Sub(interval.From) }
+
+func (interval *HoldInterval) consumeUntil(now clock.Network) {
+	interval.From, interval.Until = max(interval.From, now), max(interval.Until, now)
+}
+
+// updateHoldInterval suspends the interval at the start of an outage, and extends it at the end.
+func (outbox *Outbox) updateHoldInterval(now clock.Network, isReady, hasResumed bool) {
+	interval := outbox.holdInterval
+	if (!isReady || hasResumed) && !interval.IsSuspended {
+		interval.consumeUntil(outbox.sendableUntil)
+		interval.IsSuspended = interval.From != 0 // A new node has had no outage.
+	}
+	if isReady {
+		outbox.sendableUntil = now
+	}
+	switch {
+	case !outbox.Roster.IsLarge():
+		interval = HoldInterval{}
+	case hasResumed:
+		spread := interval.getDuration() + outbox.computeHoldSpread(now.Sub(cmp.Or(interval.From, now)))
+		interval = HoldInterval{From: now, Until: now.Add(min(spread, maxDeferral))}
+	case isReady && now.Sub(max(interval.From, getSigningTime(outbox.Inbox.Chain.Head()))) > maxUndatedUptime:
+		interval.consumeUntil(now)
+	}
+	if interval != outbox.holdInterval {
+		outbox.holdInterval, outbox.writer.isDirty = interval, true
+	}
+}
+
 // holdAfterOutage acts when the node is ready again after a start, a pause or any other outage. It precedes recordUptime.
 func (outbox *Outbox) holdAfterOutage(now clock.Instant) {
 	isReady := outbox.conditions.isReady() && outbox.conditions.NoTreeReason == ""
 	hasResumed := isReady && (!outbox.wasReady || now.Local.Sub(outbox.tickedAt) > maxTickInterval)
+	outbox.updateHoldInterval(now.Network, isReady, hasResumed)
 	if outbox.wasReady, outbox.tickedAt = isReady, now.Local; hasResumed {
 		outbox.resumedAt = now.Local
 		outbox.drawHolds(now)
@@ -50,8 +91,7 @@ func (outbox *Outbox) holdAfterOutage(now clock.Instant) {
 // drawHolds uses one draw for all broadcasts, because the first of several would come sooner after the return.
 func (outbox *Outbox) drawHolds(now clock.Instant) {
 	share, channelHolds := outbox.random.Float64(), map[message.Tag]clock.Local{}
-	outbox.backlogFrom = outbox.findBacklogStart(now.Network)
-	holdSpread := outbox.computeHoldSpread(now.Network.Sub(outbox.backlogFrom))
+	holdSpread := max(outbox.holdInterval.getDuration(), outbox.computeHoldSpread(now.Network.Sub(outbox.findBacklogStart(now.Network))))
 	outbox.heldUntil = max(outbox.heldUntil, now.Local.Add(time.Duration(share*float64(holdSpread))))
 	for _, waiting := range outbox.entries {
 		if waiting.isFinal() || !outbox.isAnonymous(waiting) {
@@ -73,23 +113,15 @@ func (outbox *Outbox) drawHolds(now clock.Instant) {
 	}
 }
 
-// findBacklogStart returns since when tips have accumulated at a node that resumes at now.
+// findBacklogStart returns since when the outbox's content has waited at a node that resumes at now.
 func (outbox *Outbox) findBacklogStart(now clock.Network) clock.Network {
-	from := outbox.backdateIfHeld(cmp.Or(outbox.uptime.currentUntil, outbox.storedHeadTime, now))
+	from := cmp.Or(outbox.uptime.currentUntil, now)
 	for _, waiting := range outbox.entries {
 		if waiting.Renewal.IsUnsent { // It may have waited through an earlier outage too.
 			from = min(from, waiting.SubmittedAt)
 		}
 	}
 	return from
-}
-
-// backdateIfHeld returns since when a tip that is submitted at now may have waited. As Record.SubmittedAt, that makes a restart hold it again.
-func (outbox *Outbox) backdateIfHeld(now clock.Network) clock.Network {
-	if outbox.tickedAt < outbox.heldUntil {
-		return min(now, outbox.backlogFrom)
-	}
-	return now
 }
 
 // computeHoldSpread returns J for a backlog of that duration, or 0 if the wait for a round hides as much.

@@ -1,12 +1,11 @@
 package outbox_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"treecast/internal/core/outbox"
-	"treecast/internal/testutil/knownbug"
+	"treecast/internal/format/message"
 )
 
 // Among 1,000 members, an outage of 14 minutes gives holds of up to a minute.
@@ -52,18 +51,32 @@ func TestUnlimitedChannelIsNotHeld(t *testing.T) {
 	f.assertAttempts(sent, f.round)
 }
 
-// An outage of 14 hours gives holds of up to an hour, of which a thirtieth end within 2 minutes.
 func TestRestartDoesNotEndTheHoldOfANewBroadcast(t *testing.T) {
-	if err := checkHoldAcrossRestart(t, true); err != nil {
-		t.Error(err)
-	}
+	assertHoldAcrossRestart(t, func(f *fixture) *message.Message {
+		f.runUntil(f.round + 1)
+		waiting := f.submit("")
+		f.runUntil(f.round + 30)
+		f.restart()
+		return waiting
+	})
 }
 
 func TestRestartWithAnIdleOutboxDoesNotEndTheHold(t *testing.T) {
-	knownbug.ExpectFailure(t, "short-outage-names-sender", checkHoldAcrossRestart(t, false))
+	for name, conditions := range map[string]outbox.Conditions{"ready": ready, "catching up": {NotReadyReason: "catching up"}} {
+		t.Run(name, func(t *testing.T) {
+			assertHoldAcrossRestart(t, func(f *fixture) *message.Message {
+				f.SetConditions(conditions)
+				f.runUntil(f.round + 31)
+				f.restart()
+				f.runUntil(f.round + 1)
+				return f.submit("")
+			})
+		})
+	}
 }
 
-func checkHoldAcrossRestart(t *testing.T, isPending bool) error {
+// An outage of 14 hours gives holds of up to an hour, of which a thirtieth end within 2 minutes.
+func assertHoldAcrossRestart(t *testing.T, submitAroundRestart func(*fixture) *message.Message) {
 	const trialCount, outageRounds = 20, 14 * roundsPerHour
 	f, sentCount := newMeteredFixture(t, 1000, 1000), 0
 	for range trialCount {
@@ -72,24 +85,38 @@ func checkHoldAcrossRestart(t *testing.T, isPending bool) error {
 		f.publishCheckpoint()
 		outages["restart"](f, outageRounds)
 		f.publishCheckpoint()
-		f.runUntil(f.round + 1)
-		if !isPending {
-			f.runUntil(f.round + 30)
-			f.restart()
-			f.runUntil(f.round + 1)
-		}
-		waiting := f.submit("")
-		if isPending {
-			f.runUntil(f.round + 30)
-			f.restart()
-		}
+		waiting := submitAroundRestart(f)
 		f.runUntil(outageRounds + 120)
 		sentCount += min(len(f.attemptRounds[waiting.ID()]), 1)
 	}
 	if sentCount > trialCount/4 {
-		return fmt.Errorf("%d of %d broadcasts left within 2 minutes of the node's return", sentCount, trialCount)
+		t.Errorf("%d of %d broadcasts left within 2 minutes of the node's return", sentCount, trialCount)
 	}
-	return nil
+}
+
+func TestStoredHoldIntervalShowsNoSenderAndEndsDespiteRestarts(t *testing.T) {
+	listIntervals := func(isSender bool) (intervals []outbox.HoldInterval) {
+		f := newMeteredFixture(t, 1000, 1000)
+		f.publishCheckpoint()
+		for _, outageRounds := range []int{840, 1, 1, 1, 1, 1, 1} {
+			for index := range 20 {
+				if f.runUntil(f.round + 1); isSender && index == 0 {
+					f.submit("")
+				}
+				intervals = append(intervals, f.stored.HoldInterval)
+			}
+			f.publishCheckpoint()
+			outages["restart"](f, f.round+outageRounds)
+		}
+		return intervals
+	}
+	intervals := listIntervals(false)
+	if atSender := listIntervals(true); !slices.Equal(atSender, intervals) {
+		t.Errorf("a sender has stored %v; expected %v as at an idle node", atSender, intervals)
+	}
+	if first, last := intervals[20], intervals[len(intervals)-1]; first.Until == first.From || last.Until != last.From {
+		t.Errorf("the interval is %v after the outage, and %v 2 minutes later; expected only the latter to be empty", first, last)
+	}
 }
 
 func TestEpochWithoutHistoryCausesNoHold(t *testing.T) {

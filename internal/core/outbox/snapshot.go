@@ -66,6 +66,7 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	snapshot := &Snapshot{
 		Channels: outbox.listDurableChannels(), Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed, ExhaustedNames: outbox.exhaustedNames,
 		Outages: outbox.selectDurableOutages(outbox.uptime.outages), ShortOutages: outbox.selectDurableOutages(outbox.uptime.shortOutages),
+		HoldInterval: outbox.holdInterval,
 	}
 	if !outbox.isIdle() { // Otherwise these would show when the last broadcast was accepted.
 		snapshot.CurrentUntil, snapshot.Epoch, snapshot.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, w.scannedEnd

@@ -90,7 +90,7 @@ func (outbox *Outbox) buildRecord(now clock.Network, channel Channel, submission
 		return Record{}, fmt.Errorf("%w: %w", ErrInvalidSubmission, err)
 	}
 	record := Record{
-		Message: signed, SubmittedAt: outbox.backdateIfHeld(now), Search: Search{Position: outbox.getSearchStart()},
+		Message: signed, SubmittedAt: now, Search: Search{Position: outbox.getSearchStart()},
 		IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal, IsLinked: submission.IsLinked, IsCancellable: !submission.MayHaveLeft,
 	}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}

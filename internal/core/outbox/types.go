@@ -151,6 +151,8 @@ type Snapshot struct {
 	Sealed []SealedReceipt
 	// Outages and ShortOutages are those that an open anonymous channel may yet be charged for, oldest first.
 	Outages, ShortOutages []Outage
+	// HoldInterval is zero in a small network.
+	HoldInterval HoldInterval
 	// ExhaustedNames are those of exhausted channels for which Channels has no room.
 	ExhaustedNames []NameDigest
 	// IsRestored is set by the driver if a later snapshot may have been stored.
@@ -230,7 +232,7 @@ type Record struct {
 	Receipt Receipt
 	// Message is nil unless the broadcast is pending.
 	Message *message.Message
-	// SubmittedAt is backdated during a hold. It is 0 unless the broadcast is pending, and in the first file version.
+	// SubmittedAt is 0 unless the broadcast is pending, and in the first file version.
 	SubmittedAt clock.Network
 	// Search is zero unless the broadcast is pending.
 	Search Search

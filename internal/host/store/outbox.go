@@ -68,7 +68,7 @@ func listPendingFlags(record *outbox.Record) [3]*bool {
 }
 
 // storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun follows it.
-// Version 5 ends with a storedLogLosses, and version 6 with a storedScan and the list of short outages.
+// Version 5 ends with a storedLogLosses, and version 6 with a storedScan, the list of short outages and a storedHoldInterval.
 type storedOutboxTrailer struct {
 	IsRestored, IsFromCleanStop bool
 	Nonces                      outboxNonces
@@ -94,6 +94,11 @@ type storedSearch struct {
 
 type storedOutage struct {
 	From, Until clock.Network
+}
+
+type storedHoldInterval struct {
+	From, Until clock.Network
+	IsSuspended bool
 }
 
 type storedNameDigest struct {
@@ -152,7 +157,7 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot, nonces outb
 		body = appendValue(body, storedRun(run))
 	}
 	body = appendOutages(appendValue(body, storedScan{snapshot.Epoch, snapshot.ScannedEnd}), snapshot.ShortOutages)
-	return encodeDocument(outboxMagic, network, body)
+	return encodeDocument(outboxMagic, network, appendValue(body, storedHoldInterval(snapshot.HoldInterval)))
 }
 
 func appendOutages(output []byte, outages []outbox.Outage) []byte {
@@ -264,6 +269,7 @@ func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxN
 	} else if version >= 6 {
 		scan := decodeValue[storedScan](input)
 		snapshot.Epoch, snapshot.ScannedEnd, snapshot.ShortOutages = scan.Epoch, scan.ScannedEnd, decodeOutages(input)
+		snapshot.HoldInterval = outbox.HoldInterval(decodeValue[storedHoldInterval](input))
 	}
 	if err := input.finish(); err != nil {
 		return outbox.Snapshot{}, outboxNonces{}, err

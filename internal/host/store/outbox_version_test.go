@@ -100,6 +100,7 @@ func TestOutboxOfVersion5IsReadWithoutPositions(t *testing.T) {
 func TestOutboxOfVersion6HasFixedBytes(t *testing.T) {
 	snapshot := newVersion5Snapshot(t)
 	snapshot.Epoch, snapshot.ScannedEnd, snapshot.ShortOutages = 24, 25, []outbox.Outage{{From: 26, Until: 27}}
+	snapshot.HoldInterval = outbox.HoldInterval{From: 28, Until: 29, IsSuspended: true}
 	snapshot.Channels[0].Listed = outbox.ChannelListing{Sequence: 28, Position: 29}
 	snapshot.Channels[0].UnmeteredCount = 0x4020
 	snapshot.Records[0].Search = outbox.Search{Result: outbox.SearchListed, Position: 30}
