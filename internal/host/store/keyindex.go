@@ -14,11 +14,21 @@ import (
 // It keeps a few late keys from causing a rewrite of their whole hour.
 const keyFileRatio = 8
 
+// keyTable has no hour without a key.
+type keyTable map[message.Hour]map[message.ShortID]inbox.Position
+
+func (table keyTable) add(key message.Key, position inbox.Position) {
+	if table[key.Hour] == nil {
+		table[key.Hour] = map[message.ShortID]inbox.Position{}
+	}
+	table[key.Hour][key.Short] = position
+}
+
 // findRecentKey returns the key's position if it is in memory, and otherwise the files that may have it.
 func (log *diskLog) findRecentKey(key message.Key) (lookup, []*keyFile) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if position, isFound := log.recentKeys[key]; isFound {
+	if position, isFound := log.recentKeys[key.Hour][key.Short]; isFound {
 		return lookup{position, true}, nil
 	}
 	return lookup{}, log.keyFiles[key.Hour]
@@ -98,9 +108,11 @@ func (log *diskLog) flushKeys() error {
 	log.mutex.Lock()
 	first, end := log.root.IndexedEnd, log.root.getSyncedEnd()
 	entriesByHour := map[message.Hour][]keyEntry{}
-	for key, position := range log.recentKeys {
-		if first <= position && position < end && key.Hour >= log.root.FirstKeptHour {
-			entriesByHour[key.Hour] = append(entriesByHour[key.Hour], keyEntry{key.Short, position})
+	for hour, positions := range log.recentKeys {
+		for short, position := range positions {
+			if first <= position && position < end && hour >= log.root.FirstKeptHour {
+				entriesByHour[hour] = append(entriesByHour[hour], keyEntry{short, position})
+			}
 		}
 	}
 	log.mutex.Unlock()
@@ -117,11 +129,12 @@ func (log *diskLog) flushKeys() error {
 	log.root.IndexedEnd = end
 	// The latest keys stay in memory as well, since most lookups are for them. A
 	// new map returns the memory of one that grew during a failure.
-	kept := map[message.Key]inbox.Position{}
-	clear(log.recentHours)
-	for key, position := range log.recentKeys {
-		if position+inbox.Position(log.options.keyFlushCount/8) >= end {
-			kept[key], log.recentHours[key.Hour] = position, true
+	kept := keyTable{}
+	for hour, positions := range log.recentKeys {
+		for short, position := range positions {
+			if position+inbox.Position(log.options.keyFlushCount/8) >= end {
+				kept.add(message.Key{Hour: hour, Short: short}, position)
+			}
 		}
 	}
 	log.recentKeys = kept

@@ -82,9 +82,7 @@ type diskLog struct {
 	// lateSyncTimes has, by segment, the retentionTime of its last write after a failed commit. Its age counts from then.
 	lateSyncTimes map[inbox.Position]clock.Network
 	// recentKeys holds every key from root.IndexedEnd on, and some earlier ones.
-	recentKeys map[message.Key]inbox.Position
-	// recentHours has the hours of recentKeys.
-	recentHours map[message.Hour]bool
+	recentKeys keyTable
 	// keyFiles are those of root.keyFiles. The slices are replaced, never modified.
 	keyFiles map[message.Hour][]*keyFile
 	// syncNotification, if not nil, is closed when the synced end next advances.
@@ -147,7 +145,7 @@ func (log *diskLog) appendEntry(entry logEntry) {
 	log.lastAppendTime = entry.appendTime
 	if fingerprint := entry.getIndexedFingerprint(); fingerprint != (message.Fingerprint{}) {
 		key := fingerprint.Key(log.salt)
-		log.recentKeys[key], log.recentHours[key.Hour] = log.getEndLocked(), true
+		log.recentKeys.add(key, log.getEndLocked())
 		log.lookups.forget(key)
 	}
 	log.recordHistoryLocked(entry)

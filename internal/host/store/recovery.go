@@ -21,9 +21,8 @@ func openLog(files fileSystem, directory string, options Options) (*diskLog, err
 		directory: directory, options: options,
 		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
 		stopped:       make(chan struct{}),
-		recentKeys:    map[message.Key]inbox.Position{},
+		recentKeys:    keyTable{},
 		lateSyncTimes: map[inbox.Position]clock.Network{},
-		recentHours:   map[message.Hour]bool{},
 		keyFiles:      map[message.Hour][]*keyFile{},
 	}
 	if err := log.load(); err != nil {
@@ -87,7 +86,7 @@ func (log *diskLog) loadRecentKeys() error {
 	for _, listed := range log.root.segments {
 		err := log.visitSummaries(max(listed.First, log.root.IndexedEnd), listed.getEnd(), func(position inbox.Position, entry indexEntry) {
 			if entry.hasKey() {
-				log.recentKeys[entry.fingerprint.Key(log.salt)], log.recentHours[entry.fingerprint.Hour] = position, true
+				log.recentKeys.add(entry.fingerprint.Key(log.salt), position)
 			} else if isLost(entry) {
 				// A message's hour is at most one ahead of its append time.
 				log.markKeysLost(message.GetHour(listed.LastAppendTime) + 1)

@@ -24,13 +24,13 @@ func (log *diskLog) FindVersion(short message.ShortID, firstHour message.Hour) (
 func (log *diskLog) listKeyHours(firstHour message.Hour) (hours []message.Hour) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	for hour := range log.recentHours {
+	for hour := range log.recentKeys {
 		if hour >= firstHour {
 			hours = append(hours, hour)
 		}
 	}
 	for hour := range log.keyFiles {
-		if hour >= firstHour && !log.recentHours[hour] {
+		if hour >= firstHour && log.recentKeys[hour] == nil {
 			hours = append(hours, hour)
 		}
 	}
