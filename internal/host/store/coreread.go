@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"slices"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
@@ -68,7 +67,12 @@ func getFromBlock[Item any](cache *readCache[block, []Item], listed segment, pos
 
 func (log *diskLog) Find(key message.Key) (inbox.Position, bool, error) {
 	found, candidates := log.findRecentKey(key)
-	if !slices.ContainsFunc(candidates, func(candidate *keyFile) bool { return candidate.mayContain(key.Short) }) {
+	needsRead := false
+	for _, candidate := range candidates {
+		candidate.lookupCount.Add(1)
+		needsRead = needsRead || candidate.mayContain(key.Short)
+	}
+	if !needsRead {
 		return found.position, found.isLogged, nil
 	}
 	found, err := log.lookups.get(key)

@@ -91,6 +91,10 @@ type keyFile struct {
 	fences []message.ShortID
 	// filter, if not nil, has every key of the file.
 	filter atomic.Pointer[keyFilter]
+	// lookupCount counts while countedHour is the latest hour, and hadManyLookups is about the hour before. The last two belong to the maintenance goroutine.
+	lookupCount    atomic.Uint64
+	countedHour    message.Hour
+	hadManyLookups bool
 	// isDamaged asks maintenance to rewrite the file.
 	isDamaged atomic.Bool
 	// hasBadPage: a read has returned an errBadPage.

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 
 	"treecast/internal/format/message"
 )
@@ -12,6 +14,10 @@ const liveHourCount = 2
 
 // Each false positive costs a read. These densities, in keys per word, give about 0.5% and 3% of them.
 const liveFilterDensity, earlierFilterDensity = 4, 8
+
+// A file beyond Options.filterBudgetSize still gets a filter while it has one lookup an hour per keysPerLookup keys, so that
+// neither a catch-up nor a flood of renewed messages waits for the disk. Honest traffic has one renewed message in 256.
+const keysPerLookup = 16
 
 // keyFilter is a Bloom filter. A key sets four bits of one word. Short IDs are uniform, so they are not hashed.
 type keyFilter []uint64
@@ -46,6 +52,10 @@ func (opened *keyFile) buildFilter(density int) {
 	}
 }
 
+func (opened *keyFile) hasManyLookups() bool {
+	return opened.lookupCount.Load() > uint64(opened.KeyCount)/keysPerLookup
+}
+
 // updateKeyFilters builds the filters of the latest hours, and one other per call, so that
 // the rest of the maintenance does not wait for all key files after a start.
 func (log *diskLog) updateKeyFilters() {
@@ -58,14 +68,24 @@ func (log *diskLog) updateKeyFilters() {
 		}
 	}
 	log.mutex.Unlock()
+	// Each filter saves one read, so the smallest come first.
+	slices.SortFunc(files, func(a, b *keyFile) int { return cmp.Or(cmp.Compare(a.KeyCount, b.KeyCount), cmp.Compare(a.ID, b.ID)) })
 	var earlier *keyFile
+	freeSize := log.options.filterBudgetSize
 	for _, opened := range files {
-		switch {
-		case latestHour-opened.Hour < liveHourCount:
+		if opened.countedHour != latestHour {
+			opened.countedHour, opened.hadManyLookups = latestHour, opened.hasManyLookups()
+			opened.lookupCount.Store(0)
+		}
+		if latestHour-opened.Hour < liveHourCount {
 			if opened.needsFilter(liveFilterDensity) {
 				opened.buildFilter(liveFilterDensity)
 			}
-		case opened.needsFilter(earlierFilterDensity) && (earlier == nil || opened.Hour > earlier.Hour):
+			continue
+		}
+		if freeSize -= 8 * opened.countFilterWords(earlierFilterDensity); freeSize < 0 && !opened.hadManyLookups && !opened.hasManyLookups() {
+			opened.filter.Store(nil)
+		} else if opened.needsFilter(earlierFilterDensity) && (earlier == nil || opened.Hour > earlier.Hour) {
 			earlier = opened
 		}
 	}

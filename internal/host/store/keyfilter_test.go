@@ -48,3 +48,45 @@ func TestAllHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestFiltersExceedTheirBudgetOnlyWhileLookupsAreFrequent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hourCount, keysPerHour, budgetHourCount = 10, 1000, 3
+		store := openStore(t, testDirectory, Options{files: newMemoryFileSystem(), keyFlushCount: keysPerHour, filterBudgetSize: budgetHourCount*keysPerHour + 100})
+		defer store.Close()
+		log := store.log
+		buildMessage := func(serial int) *message.Message { return newMessage(serial, message.Hour(1+serial/keysPerHour), 1) }
+		appendHours := func(count int) {
+			for range count {
+				for range keysPerHour {
+					log.AppendMessage(buildMessage(int(log.End())), 0)
+				}
+				advanceTime(time.Second)
+			}
+		}
+		findVersions := func(serialStep int) {
+			for serial := 0; serial < 2*hourCount*keysPerHour; serial += serialStep {
+				found, err := log.FindVersion(getKey(log, buildMessage(serial)).Short, 0)
+				requireNoError(t, err)
+				requireEqual(t, "presence of a version", found.IsLogged, serial < hourCount*keysPerHour)
+			}
+			log.maintenanceSignal.send()
+			advanceTime(time.Second)
+		}
+		countFilters := func() (count int) {
+			for _, files := range log.keyFiles {
+				if files[0].filter.Load() != nil {
+					count++
+				}
+			}
+			return count
+		}
+		appendHours(hourCount)
+		findVersions(keysPerHour)
+		requireEqual(t, "filter count after few lookups", countFilters(), liveHourCount+budgetHourCount)
+		findVersions(10)
+		requireEqual(t, "filter count after many lookups", countFilters(), hourCount)
+		appendHours(2)
+		requireEqual(t, "filter count two hours later", countFilters(), liveHourCount+budgetHourCount)
+	})
+}

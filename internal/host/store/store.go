@@ -79,6 +79,8 @@ type Options struct {
 	tailSize int
 	// keyFlushCount is the number of entries between two writes of key files.
 	keyFlushCount int
+	// filterBudgetSize bounds the filters of the key files before the latest hours.
+	filterBudgetSize int
 	// minIndexedSize is the size of the smallest log that gets a search index.
 	minIndexedSize int64
 }
@@ -100,6 +102,7 @@ func (options *Options) applyDefaults() {
 	options.tailSize = cmp.Or(options.tailSize, max(minTailSize, int(tailDuration.Seconds()*float64(options.MaxMessageRate*message.MaxPayloadSize))))
 	// With the 1/8 that stays in memory after a flush, this fits a map of 32,768 slots.
 	options.keyFlushCount = cmp.Or(options.keyFlushCount, 22_000)
+	options.filterBudgetSize = cmp.Or(options.filterBudgetSize, 4<<20)
 	options.minIndexedSize = cmp.Or(options.minIndexedSize, defaultMinIndexedSize)
 }
 
