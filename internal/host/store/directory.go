@@ -132,7 +132,8 @@ func (database *directoryDatabase) open(path string) error {
 	}
 	var seed []byte
 	err := catchDamage(func() (err error) {
-		database.file, err = bbolt.Open(path, fileMode, &bbolt.Options{Timeout: retryInterval, FreelistType: bbolt.FreelistMapType})
+		// FreelistMapType would fragment the file, and sort all free pages at each commit (journal/node-cost.md).
+		database.file, err = bbolt.Open(path, fileMode, &bbolt.Options{Timeout: retryInterval, FreelistType: bbolt.FreelistArrayType})
 		return err
 	})
 	if err == nil {
