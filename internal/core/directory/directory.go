@@ -31,6 +31,8 @@ const (
 	busyTickInterval   = 5 * time.Millisecond
 	activeTickInterval = 25 * time.Millisecond
 	idleTickInterval   = 250 * time.Millisecond
+	// applyTickInterval only lets other events run between two steps of maxApplySize, so it does not limit the rate of listings.
+	applyTickInterval = 100 * time.Microsecond
 )
 
 // messageKind starts a message between directories. The digest of the sender's epoch follows it.
@@ -146,6 +148,8 @@ func (directory *Directory) NextTick() clock.Local {
 	case g == nil:
 		return clock.Never
 	case directory.problem != nil:
+	case g.isApplying:
+		interval = applyTickInterval
 	case !g.db.isSynced() || len(g.delayed) > 0 || g.hasIndex() && g.appliedIndex < g.committedIndex:
 		interval = busyTickInterval
 	case !g.hasIndex() || g.election.leader != noSigner && (g.hasUnreplicatedMessages() || g.proposer.cursor < g.Inbox.GetLastSerial()):

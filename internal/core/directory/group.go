@@ -38,6 +38,8 @@ type group struct {
 	election                     election
 	leadership                   leadership
 
+	// isApplying: the last call of applyCommitted has left entries for the next.
+	isApplying   bool
 	sequencer    sequencer
 	transfer     *indexTransfer
 	isRebuilding bool
@@ -104,7 +106,7 @@ func (g *group) runTimers() error {
 }
 
 func (g *group) applyCommitted() error {
-	if !g.hasIndex() || g.failure != nil || g.appliedIndex >= g.committedIndex {
+	if g.isApplying = false; !g.hasIndex() || g.failure != nil || g.appliedIndex >= g.committedIndex {
 		return nil
 	}
 	entries, err := g.log.Entries(g.appliedIndex+1, g.committedIndex+1, maxApplySize)
@@ -128,6 +130,7 @@ func (g *group) applyCommitted() error {
 		g.recordVerdicts(checkpoint)
 		g.planCompaction()
 	}
+	g.isApplying = g.appliedIndex < g.committedIndex
 	return err
 }
 
