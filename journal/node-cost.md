@@ -183,7 +183,46 @@ NIST SP 800-56C does, and is tested against OpenSSL's primitives.
 
 Sealing cover only to its depth would save an estimated 7% under load and 17% when idle. It was not built, because a node's CPU time would then show which of its trees can carry a tip.
 
+## Fifth pass: 5,000 tips a second, and no gain at 200
+
+**The rate.** Runs had 12 nodes on a tmpfs. The third pass blamed the size of a checkpoint, and my first guess was raft's window. Both were wrong.
+
+| Variant | Result |
+|---|---|
+| Start | 2.3 checkpoints a second, with directories at half a core. The pools held 62,000 tips after 2 minutes |
+| 4 MiB in flight to a follower instead of 640 KiB (not kept) | No change |
+| Steps of 1 MiB of committed entries instead of 256 KiB (not kept: it delays cells) | 3.8 checkpoints a second |
+| 0.1 ms between those steps instead of 5 ms | 3.7 a second. After 4 minutes the directories took 80 to 98% of a core and fell behind, with 30% in sorting bbolt's free pages |
+| That, with bbolt's array of free pages instead of its map | Two runs of 10 minutes had every delivery right, with the busiest directory at 66 and 67% |
+
+In those runs the first step also came after 0.1 ms. It now keeps its 5 ms, so that a normal load has no further ticks. That form held 100 s with 3.7 checkpoints a second, and has not run for 10 minutes.
+Under the earlier timing, the schedule of [framed relays](bugs/framed-relays-stay-excluded.md) left 51 tips pending. The cause was not found, and two of 12 other seeds take over 800 s without this change.
+
+After a pause of 8 s of all directories, they listed about 5,900 tips a second, so the margin is a fifth. The leader then hashes each body twice for each follower, which takes about a fifth of its time.
+Raft's window would allow only about 1,900 tips a second at round trips of 80 ms, by calculation.
+
+**A node at 200/s.** The method is that of the third pass, with one run of 25 or 30 s on the disk for each row. Nothing was kept, because no gain was worth its price.
+
+| Tried | Share of a core, % | Why not |
+|---|---|---|
+| Checkpoints written in batches of 128 KiB | 2.255 to 2.228 | A kill would lose up to 25 s of them |
+| Zeros ahead of the index's end, so that its sync changes no size | 2.228 to 2.221. The sync alone took 121 to 206 µs of CPU time before and 102 to 171 after, and 27 to 55% less wall time | Under 1%, on a file system that showed no journal. It may pay on one with a journal |
+| Checkpoints written after the next commit, and tips signed with voi | 2.327 to 2.322 | Under 1% |
+| `GOGC` up to 200 within the heap's goal | 2.356 to 2.327, and idle 0.838 to 0.815 | 7 and 4 MiB more |
+| A cache of 2,048 expanded Ed25519 keys without a lock, in channels | 3.099 to 3.074 | 3 MiB more |
+| Probes on the grid of gossip's ticks, idle | 0.843 to 0.847 | No gain |
+| A poll deferred by up to half an interval to meet a tick, idle | 0.843 to 0.828 | Latency. A loaded node polls only 44 times a second, where 40 is the least |
+| No file of mixed cells at all, idle, as a bound | 0.838 to 0.824 | Keeping it open would save half of that at most |
+
+Of about 100 writes to links a second, 7 have only a status, and nearly all others carry offers, requests or bodies. The tool's own signing is 1.2% of the figure, and stays in it.
+The recent keys moved to one table per hour, which is simpler and a third smaller. Lookups take as long as before.
+
+**Memory.** The key filters of the 51 kept hours would take 36 MB at the peak rate. Those of earlier hours now have a budget of 4 MiB, smallest file first. One honest tip in 256 looks renewed
+and needs a read of each file without a filter: by calculation 35 reads a second after two days at the peak. A hard bound would let a flood of renewed tips cause 9,000, so a file with frequent lookups gets a filter anyway.
+A directory's PSS was 33 to 38 MiB, of which 7 MiB were pages of its mapped database. Unmapping them would lower the figure and free nothing, so it was not built.
+
 ## What remains
 
-`docs/performance.md` has the roofline of about 36 µs. Outside the onion no function has over 5% of the profile. The onion is 18% of a loaded node and 45% of an idle one, and
-code for AVX-512 IFMA would be faster, but I know of no well-kept Go library that has it. The key filters grow by 0.7 MB for each hour at the peak rate, so a whole day of it would probably exceed 40 MiB.
+`docs/performance.md` has the roofline of about 35 µs. Outside the onion no function has over 5% of the profile. The onion is 14% of a loaded node and 37% of an idle one, and
+code for AVX-512 IFMA would be faster, but I know of no well-kept Go library that has it. No run has lasted a day. By then the key filters, the history of mixed cells and the set of renewed tips
+add about 12 MiB to the live heap, so a relay among 50,000 members would probably exceed 40 MiB at a steady peak.
