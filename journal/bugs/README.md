@@ -157,6 +157,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`forward` replaced a correction by its tip](forward-undoes-correction.md)
 - [A flood of frames took memory](frame-flood-grows-memory.md)
 - [Framed relays stayed excluded from a small network](framed-relays-stay-excluded.md)
+- [Framing keeps tips pending in a very small network](framing-keeps-tips-pending.md)
 - [A damaged free list made a successful command erase desks](free-list-destroys-records.md)
 - [A fresh, delivered tip was reported as failed](fresh-tip-fails-after-restart.md)
 - [Tips that had waited for a full disk were removed before anyone could read them](full-disk-backlog-expires-unread.md)

@@ -11,6 +11,7 @@ import (
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
+		"framing-keeps-tips-pending.toml":    "framing-keeps-tips-pending",
 		"no-issuer-after-a-replacement.toml": "no-issuer-after-a-replacement",
 	} {
 		t.Run(fileName, func(t *testing.T) {
