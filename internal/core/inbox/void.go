@@ -169,9 +169,9 @@ func (inbox *Inbox) recordLoss() {
 		return
 	}
 	from, isOwnBranch := max(void.RecordedUntil, epoch.FindFork(void.Loss.Epoch).Time), own.Epoch == loss.Epoch
-	if !isOwnBranch { // This node may also have missed an earlier loss, which nobody reports any more.
+	if !isOwnBranch && void.Loss.Epoch.Number() > 1 { // This node may also have missed an earlier loss, which nobody reports any more.
 		from = max(void.RecordedUntil, min(from, own.ReplicatedTime))
-	} else if void.CompleteEnd >= own.ReplicatedEnd {
+	} else if isOwnBranch && void.CompleteEnd >= own.ReplicatedEnd {
 		from = max(from, own.ReplicatedTime)
 	}
 	gap := Gap{From: min(from, loss.ReplicatedTime), Until: loss.ReplicatedTime}
