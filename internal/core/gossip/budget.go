@@ -3,6 +3,7 @@ package gossip
 import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
 )
 
@@ -40,4 +41,10 @@ func (gossip *Gossip) declineOffer(neighbor *link, offered wire.Offer) bool {
 	}
 	gossip.Inbox.DeclineOffer(offered.Key(), offered.HasToken, neighbor.holderBit, gossip.dialer.getQuorum())
 	return true
+}
+
+// awaitsBudget reports whether a declined offer stays queued, because no listing will name it while
+// checkpoints are missing. It gives way after stallTimeout, so that the desk stays current.
+func (gossip *Gossip) awaitsBudget(now, offeredAt clock.Local) bool {
+	return !gossip.Inbox.Chain.IsFresh(now) && now.Sub(offeredAt) < stallTimeout
 }

@@ -70,8 +70,10 @@ type peer struct {
 // newNetwork returns peers that are linked and have caught up.
 func newNetwork(t *testing.T) *network { return newNetworkOfSize(t, peerCount) }
 
-func newNetworkOfSize(t *testing.T, size int) *network {
-	keys := rostertest.NewNetwork(t, size, nil)
+func newNetworkOfSize(t *testing.T, size int) *network { return newEditedNetwork(t, size, nil) }
+
+func newEditedNetwork(t *testing.T, size int, editRoster func(*roster.Parameters, []roster.Member)) *network {
+	keys := rostertest.NewNetwork(t, size, editRoster)
 	n := &network{
 		t: t, links: map[wire.LinkID][2]*peer{}, now: clock.Instant{Local: clock.Local(time.Hour), Network: hour.Start()},
 		members: keys.Roster, signer: chaintest.NewSigner(keys.Roster.NetworkID(), keys.Operator),

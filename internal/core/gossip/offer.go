@@ -40,7 +40,8 @@ func (gossip *Gossip) handleOffers(now clock.Local, neighbor *link, offers []wir
 		return errors.New("offers exceed the window")
 	}
 	for _, received := range offers {
-		if need := gossip.Inbox.RateOffer(received.Key(), received.HasToken); need == inbox.NeedListed || need == inbox.NeedUnlisted && !gossip.declineOffer(neighbor, received) {
+		need := gossip.Inbox.RateOffer(received.Key(), received.HasToken)
+		if need == inbox.NeedListed || need == inbox.NeedUnlisted && (!gossip.declineOffer(neighbor, received) || gossip.awaitsBudget(now, now)) {
 			wanted := gossip.getWant(now, received.Short)
 			wanted.referenceCount++
 			wanted.holderBits |= neighbor.holderBit
@@ -80,6 +81,9 @@ func (gossip *Gossip) pullOffer(now clock.Local, neighbor *link, queued *offer, 
 		need = gossip.Inbox.RateOffer(queued.Key(), queued.HasToken)
 	}
 	if need == inbox.NeedUnlisted && gossip.declineOffer(neighbor, queued.Offer) {
+		if gossip.awaitsBudget(now, queued.receivedAt) {
+			return false
+		}
 		need = inbox.NeedNone
 	}
 	if need == inbox.NeedUnlisted && (!gossip.hasRoomForOffer(queued.HasToken) || !gossip.takeIntake(now, queued.want)) {

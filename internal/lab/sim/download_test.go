@@ -39,12 +39,13 @@ func TestBudgetedPeersDeliverOrReportEveryBroadcast(t *testing.T) {
 	}
 }
 
-// spreadObserver counts the broadcasts of a peer, and those that it has seen return by observedAt.
+// spreadObserver counts the broadcasts of a peer, those that it has seen return by observedAt, and those of them that it has not fetched.
 type spreadObserver struct {
 	node.Core
+	log        inbox.Log
 	ids        []message.ID
 	observedAt clock.Local
-	counts     *[2]atomic.Int32
+	counts     *[3]atomic.Int32
 }
 
 func (core *spreadObserver) Submit(now clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
@@ -60,6 +61,9 @@ func (core *spreadObserver) Tick(now clock.Local) {
 		core.counts[0].Add(1)
 		if receipt, _ := core.GetReceipt(core.ids[0]); receipt.HasSpread {
 			core.counts[1].Add(1)
+			if found, _ := core.log.FindVersion(message.NewFingerprint(0, receipt.ID).Key(core.log.Salt()).Short, 0); !found.IsLogged && receipt.Sequence == 1 {
+				core.counts[2].Add(1)
+			}
 		}
 	}
 	core.Core.Tick(now)
@@ -67,16 +71,16 @@ func (core *spreadObserver) Tick(now clock.Local) {
 
 func TestBudgetedSenderEndsItsTreesWithoutDirectories(t *testing.T) {
 	t.Parallel()
-	var counts [2]atomic.Int32
+	var counts [3]atomic.Int32
 	plan := scenariotest.ParsePlan(t, `fault = [{kind = "directory_loss", at_s = 0, duration_s = 70, count = 6}]`+budgetedNetwork)
 	report := runPlan(t, plan, Options{WrapCore: func(core node.Core, config node.Config) node.Core {
 		if config.DownloadMbitPerSecond == 0 {
 			return core
 		}
-		return &spreadObserver{Core: core, observedAt: clock.Local(epoch).Add(69 * time.Second), counts: &counts}
+		return &spreadObserver{Core: core, log: config.Log, observedAt: clock.Local(epoch).Add(69 * time.Second), counts: &counts}
 	}}).Report
-	if assertPromisesHold(t, report); report.Skips == 0 || counts[0].Load() < 100 || counts[1].Load() != counts[0].Load() {
-		t.Errorf("%d of %d broadcasts have returned without a listing, with %d skips; expected all", counts[1].Load(), counts[0].Load(), report.Skips)
+	if assertPromisesHold(t, report); counts[2].Load() == 0 || counts[0].Load() < 100 || counts[1].Load() != counts[0].Load() {
+		t.Errorf("%d of %d broadcasts have returned without a listing, %d of them unfetched; expected all and some", counts[1].Load(), counts[0].Load(), counts[2].Load())
 	}
 }
 
