@@ -20,7 +20,7 @@ func (backend *backend) ListChannels(context.Context) (summaries []outbox.Channe
 // CloseChannel implements api.Backend.
 func (backend *backend) CloseChannel(ctx context.Context, name string) (outbox.Closure, error) {
 	driver, result := backend.driver, make(chan outbox.Closure, 1)
-	endTurn := backend.waitForTurn(name) // A waiting submission would otherwise open the channel again.
+	endTurn := backend.waitForTurn(turnQueue{channel: name}) // A waiting submission would otherwise open the channel again.
 	err := backend.callCore(func(clock.Local) error {
 		id, err := driver.core.CloseChannel(name)
 		if err == nil {

@@ -16,27 +16,34 @@ func (backend *backend) stageInOrder(submission outbox.Submission, storeDeadline
 		requestedAt = now
 		return nil
 	})
+	// A draft has read the log, which the start completes. So it awaits neither the start nor a submission that does.
+	isDraft := submission.EncodePayload != nil
 	if !submission.IsLookup {
-		defer backend.waitForTurn(submission.Channel)()
+		defer backend.waitForTurn(turnQueue{submission.Channel, isDraft})()
 	}
 	for {
 		receipt, updates, err := backend.stageSubmission(submission, requestedAt, storeDeadline)
 		busyErr, isBusy := errors.AsType[*outbox.BusyError](err)
-		if !isBusy || !busyErr.IsStarting {
+		if !isBusy || !busyErr.IsStarting || isDraft {
 			return receipt, updates, err
 		}
 		time.Sleep(busyErr.RetryAfter)
 	}
 }
 
-// waitForTurn returns once endTurn of every earlier call for channel has been called.
-func (backend *backend) waitForTurn(channel string) (endTurn func()) {
+type turnQueue struct {
+	channel string
+	isDraft bool
+}
+
+// waitForTurn returns once endTurn of every earlier call for queue has been called.
+func (backend *backend) waitForTurn(queue turnQueue) (endTurn func()) {
 	turn := make(chan struct{})
-	if previousTurn, exists := backend.lastTurns.Swap(channel, turn); exists {
+	if previousTurn, exists := backend.lastTurns.Swap(queue, turn); exists {
 		<-previousTurn.(chan struct{})
 	}
 	return func() {
-		backend.lastTurns.CompareAndDelete(channel, turn)
+		backend.lastTurns.CompareAndDelete(queue, turn)
 		close(turn)
 	}
 }

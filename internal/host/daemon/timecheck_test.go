@@ -143,3 +143,20 @@ func TestClosureFollowsTheWaitingSubmissionsOfItsChannel(t *testing.T) {
 		})
 	})
 }
+
+func TestDraftFromBeforeTheStartIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, backend, scripted := startBackend(t, nil)
+		core := &startingCore{orderingCore{probingCore: probingCore{scripted, 0}}, true}
+		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
+		go func() { _, _ = backend.Submit(ctx, outbox.Submission{Channel: "a"}, time.Time{}, 0) }()
+		time.AfterFunc(2*time.Second, func() { backend.driver.runEvent(func(clock.Local) { core.isChecking = false }) })
+		time.Sleep(time.Second)
+		draft := outbox.Submission{Channel: "a", EncodePayload: func(outbox.Channel) ([]byte, error) { return nil, nil }}
+		_, err := backend.Submit(ctx, draft, time.Time{}, 0)
+		if _, isBusy := errors.AsType[*outbox.BusyError](err); !isBusy {
+			t.Errorf("Submit returned %v; expected busy", err)
+		}
+		time.Sleep(2 * time.Second)
+	})
+}
