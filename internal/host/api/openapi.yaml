@@ -585,10 +585,11 @@ components:
           type: object
           description: The node's view of the checkpoints that the directories sign.
           additionalProperties: false
-          required: [epoch, directories, is_fresh, height, replicated_height, listed_count, missing_count, pooled_count, oldest_pooled_seconds]
+          required: [epoch, directories, is_leader, is_fresh, height, replicated_height, listed_count, missing_count, pooled_count, oldest_pooled_seconds]
           properties:
             epoch: {type: integer, description: "The number of the newest appointment of directories, or 0."}
             directories: {type: array, items: {type: integer}, description: Their member indexes.}
+            is_leader: {type: boolean, description: This node is the directory that leads the others.}
             is_fresh: {type: boolean, description: "New checkpoints arrive. Otherwise broadcasts are delivered, but stay pending."}
             height: {type: integer, description: That of the newest checkpoint.}
             time: {type: string, format: date-time, description: That of the newest checkpoint.}
