@@ -23,6 +23,24 @@ The question was whether each changed check is as strict as before. The reviewer
 | 63ff02fb | The model's case for audit level 1 leaves out 17% instead of 25%, and the account's test needs level 3 instead of 2 | The latter follows the smaller credit. The former was **weaker**; its earlier case passes, and is restored |
 | f56e94e1 | The checker reports groups of latencies | As strict: it selects the same tips |
 
+## A second review, up to d633128b
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 01e6f50e | Invariant 6 permits a delivery below the bar after 10 s | **Too loose, and tightened.** It also excused one while checkpoints arrived. Now the peer or a directory must have had a fault, or the chain a pause, in the last 30 s |
+| 01e6f50e | The inbox's test of that delivery | **Tightened.** The package's tests passed without the wait, the stale chain, or the exception for renewals. A new test fails for each. The exception for a full table of gaps still has no test |
+| 4a69946c | The count of copies deducts audit probes | Justified: it deducts one cell for three report requests of the same round, and only an audit sends those, three for each probe |
+| 4a69946c | A bitmap's delta may have 186 bytes instead of 143 | **Needlessly weaker, and restored.** The deltas have 137 |
+| 575048dd | A series under a fake load may have 19 usual trees instead of 10 | **The limit was changed, not met**; that case had been an expected failure. Justified by two single runs with 21 and 30 trees, which named about 2%. The counts are now exact, and raised bursts keep the limit of 10 |
+| 575048dd | A tip that follows 9 linked trees gets one tree instead of a window | Justified: the total is the limit of 10. After 20 other tips, the test is stricter |
+| b4088fb5 | The cancellation test ticks once after the restart | As strict: both outcomes are still exact, and a new test requires the refusal before the search |
+| 5b699d13 | An acceptance in a minority is dated by the relays' deliveries | Justified: it no longer trusts the directories' time, and needs a prompt or hindered sender. It is wider than its commit says, because a directory that stays down also counts. Invariant 4 still checks the majority |
+| fbf1f125 | A replication is dated by its earliest checkpoint of any epoch | As strict: that checkpoint must cover the tip, and most relays must hold the tip by that earlier time |
+| 1d697cce | The simulator also records a sender's unreplicated checkpoints | Justified: they are signed checkpoints that it had missed, and no rule changes |
+| 905e4518 | Two rationing scenarios lower `max_broadcast_rate` | Justified, as above: they need rationing, and one now asserts that it lasts |
+| b02a35a9 | The 30 s after an outage apply to single tips and each channel's last | Justified, since a channel's tips are accepted in order. Every other tip must still be accepted, within 3 minutes |
+| b02a35a9 | `NeighborsHoldTheExpiredVersion` needs `-long` | **Weaker, and to be tightened.** It left CI after failing in 1 of 4 runs, and the cause is unknown. That failure is beyond the fault bound, but has no entry among the open bugs |
+
 ## The product
 
 - **Fixed:** a closure overtook a submission that awaited the start, which then opened the channel again (`TestClosureFollowsTheWaitingSubmissionsOfItsChannel`).

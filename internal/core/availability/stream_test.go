@@ -44,7 +44,7 @@ func TestLinkCarriesEachBitmapOnceAndThenDeltas(t *testing.T) {
 	}
 	// A new link starts at the active bitmap, which is that of second 8.
 	fullSize := len(signSecond(network, 12).Bytes())
-	if sizes, err := forward.transfer(at(12), sender, receiver); err != nil || len(sizes) != 3 || sizes[0] != fullSize || slices.Max(sizes[1:]) > fullSize-100 {
+	if sizes, err := forward.transfer(at(12), sender, receiver); err != nil || len(sizes) != 3 || sizes[0] != fullSize || slices.Max(sizes[1:]) > fullSize/2 {
 		t.Fatalf("sent items of %v bytes, with %v; expected one of %d and two deltas", sizes, err, fullSize)
 	}
 	if !bytes.Equal(receiver.GetNewest(at(12)).Bytes(), signSecond(network, 12).Bytes()) || receiver.GetActive(at(12)).Serial() != 8 {

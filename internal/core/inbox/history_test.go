@@ -133,3 +133,23 @@ func TestDeskWithAGapDeliversNewTipsButNoSkippedOneWhileTheDirectoriesAreDown(t 
 	d.run(time.Minute)
 	d.assertLog(nil, nil, channel[1], single, channel[2])
 }
+
+func TestTipBelowTheBarAwaitsAStaleChainAndItsVerdictTimeoutAndARenewedOneItsListing(t *testing.T) {
+	d := newDesk(t)
+	first, second := d.newChannel().SignMany(hour, 1)[0], d.newChannel().SignMany(hour, 1)[0]
+	_, renewed := d.newChannel().SignVersions(hour-1, hour, 1)
+	d.listBelowFloor(d.newChannel().SignMany(hour, 1)[0])
+	d.run(time.Minute)
+	d.add(first, renewed[0])
+	for range 20 {
+		d.list()
+		d.run(time.Second)
+	}
+	d.assertLog(nil)
+	d.run(time.Minute)
+	d.add(second)
+	d.run(9 * time.Second)
+	d.assertLog(nil, first)
+	d.run(time.Minute)
+	d.assertLog(nil, first, second)
+}

@@ -44,13 +44,35 @@ func (checker *Checker) checkBars(report *Report, placements []placement) {
 				placed := placements[delivery.number]
 				isInGap := placed.isListed && givenUp.Contains(placed.position) && recorder.gaps.Contains(placed.position)
 				isOverdue := delivery.at >= checker.broadcasts[delivery.number].submittedAt+verdictTimeout
-				if delivery.hour < header.BarHour && !isOverdue && (delivery.at < placed.listedAt || isInGap) {
+				if delivery.hour < header.BarHour && (delivery.at < placed.listedAt || isInGap) && (!isOverdue || checker.hasCheckpoints(recorder, delivery.at)) {
 					found.add(1, "peer %d, broadcast %d", peer, delivery.number)
 				}
 			}
 		}
 	}
 	report.addViolation("I6", "deliveries without a position below the bar of a gap", found)
+}
+
+// hasCheckpoints reports whether a peer and all directories had no fault in the DeliveryDeadline before at, and the chain no pause.
+func (checker *Checker) hasCheckpoints(recorder *Recorder, at time.Duration) bool {
+	const maxPause = 3 * time.Second // A head is stale after twice that.
+	span := interval{at - DeliveryDeadline, at}
+	times := []time.Duration{span.from, span.until}
+	isFaulty := func(directory chain.Directory) bool {
+		return checker.plan.Peers[directory.Member].IsAdversary || !checker.recorders[directory.Member].isPresentThroughout(span)
+	}
+	for _, signed := range checker.chain.checkpoints {
+		if span.from < signed.at && signed.at < span.until && !slices.ContainsFunc(checker.chain.epochs[signed.Epoch-1].GetTerm().Directories, isFaulty) {
+			times = append(times, signed.at)
+		}
+	}
+	slices.Sort(times)
+	for index, later := range times[1:] {
+		if later-times[index] > maxPause {
+			return false
+		}
+	}
+	return recorder.isPresentThroughout(span)
 }
 
 // findFloor returns the first header with floorTime. It returns the zero header for the gap of an epoch, which gives up no position.
