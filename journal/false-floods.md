@@ -78,7 +78,6 @@ Four fifths of the channels' retries follow a window that the sender has skipped
 With `window_skip_percent = 0`, which spends anonymity, the simulator's p99 is 7.6 s. Real processes would still miss 8 s, because a channel's median is 7.8 s there.
 The tree limit and queues at the desks add nothing. About 0.4% of the tips wait 20 s for their first attempt. That is the share whose senders are killed for 3 s, and the p99 leaves those out.
 
-## Left open
+## A lasting overload
 
-A lasting overload can drain at about three quarters of the capacity. With 100 peers, `fanout = [3]`, six trees per round, uplinks of 10 Mbit/s, 20% dropping and 400/s for 50 s against a capacity of 100/s, desks admitted 56 to 90%.
-The rate then swung between 25 and 130/s, probably with the leaves' priorities, and tokens began late. 120 s after the load, 0, 6,217 and 49 tips were pending before this change, and 64, 5,938 and 1,409 after it.
+These runs also showed that [a fourfold overload left tips pending for minutes](bugs/shed-retries-look-like-spare-capacity.md), both before and after this change.

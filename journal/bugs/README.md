@@ -423,6 +423,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After growth to 1,000 members, a restored desk reused a sequence](sequence-reused-after-growth.md)
 - [Erasing disks one at a time gave false gaps](sequential-disk-loss-causes-gap.md)
 - [`set` did not check cover traffic below 1,000 members](set-ignores-small-network.md)
+- [A lasting fourfold overload left tips pending for minutes](shed-retries-look-like-spare-capacity.md)
 - [A short clock step dated tips in the future](short-clock-step-misdates-tips.md)
 - [With a very short activation delay, a revocation took longer than two delays](short-delay-exceeds-revocation-deadline.md)
 - [Open: a tip that is pending during a short outage leaves just after its desk returns](short-outage-names-sender.md)

@@ -7,6 +7,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -62,10 +63,7 @@ const (
 	signaturePercent = 80
 	signatureCount   = 64
 	maxSheddingLevel = 4
-	// From flashCrowdLevel on, the shed broadcasts alone can fill the network.
-	flashCrowdLevel = 2
-	// flashCrowdRateFactor is the least by which demand then exceeds the rate. It is below
-	// 4, because leaves with small batches release more than their share.
+	// flashCrowdRateFactor is about how far the demand exceeds the rate when a signature appears.
 	flashCrowdRateFactor = 3
 )
 
@@ -189,10 +187,9 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 		return
 	}
 	// Shedding keeps the rate moderate, so only its selection shows it to every node.
-	sheddingLevel := meter.signature.takeLevel(int(meter.capacity))
-	if !meter.sheddingCheck.verifyLevel(now, sheddingLevel, meter.rate/meter.capacity) && !meter.hasBacklog() {
-		sheddingLevel = 0
-	}
+	hasSignature := meter.signature.detectShedding(int(meter.capacity))
+	isCredible := meter.sheddingCheck.verifyLoad(now, hasSignature, meter.rate/meter.capacity)
+	isShedding := hasSignature && (isCredible || meter.hasBacklog())
 	broadcastCount := meter.broadcastCount
 	meter.samples = append(meter.samples, sample{now, broadcastCount, lag})
 	if len(meter.samples) <= rateSampleCount {
@@ -205,13 +202,13 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	floor := meter.GetFloor()
 	var probability float64
 	switch isCongested := lag > congestionLag && lag <= maxQueueLag && meter.rate >= meter.capacity/2; {
-	case sheddingLevel >= flashCrowdLevel:
+	case isShedding:
 		meter.handleFlashCrowd(floor)
 		probability = meter.GetProbability()
 	case isCongested || meter.hasBacklog():
 		probability = max(meter.followBacklog(lag, isCongested), min(floor/meter.submissionFactor, meter.GetProbability()))
 	default:
-		probability = meter.followRate(math.Ldexp(meter.rate, sheddingLevel))
+		probability = meter.followRate(meter.rate)
 	}
 	if meter.frozenCount > 0 {
 		meter.frozenCount--
@@ -294,21 +291,21 @@ func (meter *Meter) handleFlashCrowd(floor float64) {
 	meter.probabilities[len(meter.probabilities)-1] = min(forSubmissions, floor)
 }
 
-// takeLevel returns how often the leaves have at least halved the load. It carries too
+// detectShedding reports whether the leaves have at least halved the load. It carries too
 // small a count over to the next updates.
-func (s *signature) takeLevel(capacity int) (level int) {
+func (s *signature) detectShedding(capacity int) (isShedding bool) {
 	s.previousCount, s.peakCount = s.count, max(s.peakCount, s.count-s.previousCount)
 	if s.updateCount++; s.count < signatureCount && s.updateCount < rateSampleCount {
-		return 0
+		return false
 	}
 	isNearCapacity := 2*s.peakCount >= capacity
 	for index := range s.favoredCounts {
 		if isNearCapacity && s.count >= max(signatureCount>>index, min(capacity, signatureCount)) && 100*slices.Max(s.favoredCounts[index][:]) >= signaturePercent*s.count {
-			level = index + 1
+			isShedding = true
 		}
 	}
 	*s = signature{}
-	return level
+	return isShedding
 }
 
 // followRate returns the probability that turns rate into the target load. It is not
@@ -326,16 +323,25 @@ func (meter *Meter) followRate(rate float64) float64 {
 // should release. All leaves rank messages alike, so those of one tree agree. A
 // shed message is a failed attempt, which its sender retries.
 func (meter *Meter) SelectReleases(round uint64, messages []*message.Message, cellCount, burstSize int) []*message.Message {
-	// Two standard deviations below the count, so that chance sheds nothing.
 	count := float64(len(messages))
 	treeCount := count + (float64(cellCount)-count)/meter.leafCoverShare
-	attemptRate := (count - 2*math.Sqrt(count)) / treeCount * meter.treesPerSecond
+	attemptRate := computeLowerBound(count) / treeCount * meter.treesPerSecond
 	limit := meter.capacity * float64(burstSize)
 	if len(messages) == 0 || attemptRate <= limit {
 		return messages
 	}
-	return slices.DeleteFunc(messages, func(candidate *message.Message) bool {
-		priority := getPriority(candidate.Fingerprint(), int(round/priorityRoundCount%priorityCount))
-		return float64(priority)/(1<<16) >= limit/attemptRate
-	})
+	getRank := func(candidate *message.Message) float64 {
+		return float64(getPriority(candidate.Fingerprint(), int(round/priorityRoundCount%priorityCount))) / (1 << 16)
+	}
+	slices.SortFunc(messages, func(a, b *message.Message) int { return cmp.Compare(getRank(a), getRank(b)) })
+	// Retries of shed messages have high ranks, so the share alone would leave the network idle.
+	share := limit / attemptRate
+	releaseCount := int(math.Ceil(computeLowerBound(share * count)))
+	for releaseCount < len(messages) && getRank(messages[releaseCount]) < share {
+		releaseCount++
+	}
+	return messages[:releaseCount]
 }
+
+// computeLowerBound subtracts two standard deviations from a Poisson count, so that chance rarely has an effect.
+func computeLowerBound(count float64) float64 { return max(count-2*math.Sqrt(count), 0) }

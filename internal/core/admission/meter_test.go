@@ -161,6 +161,10 @@ func TestLeavesShedOnlyAFlashCrowdAndAgreeOnWhat(t *testing.T) {
 	if later := meter.SelectReleases(100, slices.Clone(messages), len(messages), 10); slices.Equal(later, selected) {
 		t.Error("the same messages are shed for ever")
 	}
+	retries := slices.DeleteFunc(messages, func(candidate *message.Message) bool { return slices.Contains(selected, candidate) })
+	if count := len(meter.SelectReleases(4, retries, len(retries), 10)); count < 70 || count > 140 {
+		t.Errorf("released %d of %d retries of shed messages; expected about a tenth", count, len(retries))
+	}
 }
 
 func TestEveryNodeSeesThatLeavesAreShedding(t *testing.T) {

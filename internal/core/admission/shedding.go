@@ -9,6 +9,9 @@ import (
 const (
 	// minSheddingLoad is the least average share of the capacity that arrives while leaves shed.
 	minSheddingLoad = 0.9
+	// sheddingLoadDuration after a signature, the load still tests it, because the shed broadcasts are retried.
+	// A later idle period refutes nothing, and must not make the node ignore the next overload.
+	sheddingLoadDuration = 10 * time.Second
 	// sheddingResetDuration without a signature makes the next one count at once again.
 	sheddingResetDuration = 10 * time.Minute
 )
@@ -17,18 +20,20 @@ const (
 // A first signature counts at once, and further ones only while the load agrees with them.
 type sheddingCheck struct {
 	// averageLoad is a moving average, which starts at 1 with a first signature.
-	averageLoad float64
-	resetAt     clock.Local
+	averageLoad            float64
+	measuredUntil, resetAt clock.Local
 }
 
-// verifyLevel reports whether the level of this update counts. load is the rate divided by the capacity.
-func (check *sheddingCheck) verifyLevel(now clock.Local, level int, load float64) bool {
-	check.averageLoad += (load - check.averageLoad) / demandMemoryCount
-	if level > 0 {
+// verifyLoad reports whether a signature in this update counts. load is the rate divided by the capacity.
+func (check *sheddingCheck) verifyLoad(now clock.Local, hasSignature bool, load float64) bool {
+	if hasSignature || now < check.measuredUntil {
+		check.averageLoad += (load - check.averageLoad) / demandMemoryCount
+	}
+	if hasSignature {
 		if now >= check.resetAt {
 			check.averageLoad = 1
 		}
-		check.resetAt = now.Add(sheddingResetDuration)
+		check.measuredUntil, check.resetAt = now.Add(sheddingLoadDuration), now.Add(sheddingResetDuration)
 	}
 	return check.averageLoad >= minSheddingLoad
 }
