@@ -29,3 +29,12 @@ and has neither real delays nor a power cut. By the packet rates above, a host t
 
 **The first run gave no verdict,** because I released the hosts before I had seen that their records were too large to copy at once. Its faults also came 29 s late. Only one host's samples remain:
 with 5 cores and 45 nodes it received 300 Mbit/s in 40,000 packets a second, and dropped none. Its nodes took 1.7 cores, the tunnel 0.8, other work 1.0 and the hypervisor 0.9. The median host was 87% busy, so the next run needs more cores.
+
+**The second run kept P1, P2 and P5, and missed the 6 s by far.** `docs/scale.md` has its figures. Two causes add up:
+
+- **The network is too small for that rate.** A desk sends 13 tips in 2 minutes, which exceeds its [shared tree limit](bugs/fake-load-links-single-tips.md). The simulator gives 3.8 s and 9.2 s for the first phase with the same round trip and loss.
+- **Cells were late.** Hop success was 1.0 before the load, and 0.94 to 0.99 from 10 s on. Four hosts dropped 0.1, 0.3, 1.3 and 4.4% of their cells as late, although the one that I sampled was a third idle.
+  The likely cause is that a host's cells queue behind the gossip of its 36 readers in one tunnel, which was not measured. Lower success raises the bursts, and those spend the tree limit sooner.
+
+With a tenth of the hosts lost, more relays were faulty than a bitmap may leave out. Droppers then had 5% of the pools, and 15% during the partition.
+A run that can meet 6 s probably needs 6,000 members or more, and fewer readers per tunnel.
