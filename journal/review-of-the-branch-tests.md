@@ -23,7 +23,7 @@ The question was whether each changed check is as strict as before. The reviewer
 | 63ff02fb | The model's case for audit level 1 leaves out 17% instead of 25%, and the account's test needs level 3 instead of 2 | The latter follows the smaller credit. The former was **weaker**; its earlier case passes, and is restored |
 | f56e94e1 | The checker reports groups of latencies | As strict: it selects the same tips |
 
-## A second review, up to d633128b
+## A second review, of selected checks
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -40,6 +40,7 @@ The question was whether each changed check is as strict as before. The reviewer
 | 905e4518 | Two rationing scenarios lower `max_broadcast_rate` | Justified, as above: they need rationing, and one now asserts that it lasts |
 | b02a35a9 | The 30 s after an outage apply to single tips and each channel's last | Justified, since a channel's tips are accepted in order. Every other tip must still be accepted, within 3 minutes |
 | b02a35a9 | `NeighborsHoldTheExpiredVersion` needs `-long` | **Weaker, and to be tightened.** It left CI after failing in 1 of 4 runs, and the cause is unknown. That failure is beyond the fault bound, but has no entry among the open bugs |
+| 1cba38f3 | The test of a budgeted sender requires an unfetched tip of its own instead of a skip | Justified: that is the case which it tests. 6 of 217 tips are unfetched, and all must still return |
 
 ## The product
 
