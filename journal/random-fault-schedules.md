@@ -330,3 +330,22 @@ Each later sweep was stopped for a newer build or for time. No build has passed 
 | 33400000 | ad6ee91 | 2,110 | 33400800: no issuer |
 
 A profile of 150 schedules showed no cheap way to speed them up. It is flat: the directories' timers take 18%, and no single function over 7.4%.
+
+### Independent review of three changes to the checker
+
+None can pass the acceptance of a tip that most relays lack, because invariant 4 has no excuse. It is skipped only after a fork beyond the fault bound, as before.
+
+| Commit | Verdict |
+|---|---|
+| 5b699d13, late acceptance in a minority | Looser, and justified: the old check rejected true acceptances, and trusted the directories' own time. Two excuses were too wide, and are narrowed below |
+| fbf1f125, earliest replication | The old check was wrong: it took the lowest epoch's checkpoint for the first. The new time is never later, so most relays must have the tip sooner. An acceptance still needs an earlier, valid checkpoint |
+| 1d697cce, missed empty checkpoint | No rule changed. The added checkpoints come only from directories, need a quorum's signatures, and are dated when they are seen, so never before they existed. Invariants 1 and 2 now cover them too |
+
+`TestExcusesForAcceptanceInAMinority` has eight records, of which 5b699d13 wrongly passed two:
+
+- A sender decided within a cut, was paused, and reported after the heal. The end of that same cut counted as that of an earlier one. The cut must now end before the decision.
+- Most relays got the tip only after its replication and the heal, which dated the decision after the heal. Invariant 4 covers that case, and this check now does too.
+
+One excuse stays wider than its cause. Any fault of one directory between the majority's delivery and the replication excuses that whole interval, even if a quorum was healthy.
+Half of the relays must still have had the tip by 3 s after the cut, and a tip that was submitted after the cut is never excused.
+5b699d13 also dates only the decisions of senders that were ever cut off, which makes the deadline of a peer with a download budget stricter for the others.

@@ -87,13 +87,14 @@ func (checker *Checker) dateDecision(number int, placed placement) {
 		recorder := &checker.recorders[directory.Member]
 		return slices.ContainsFunc(recorder.hindrances, delay.overlaps) || slices.ContainsFunc(recorder.cutOffs, delay.containsEnd)
 	}
-	if (wasHindered || record.acceptedAt <= placed.replicatedAt+maxSenderDelay) &&
+	if delay.from < delay.until && (wasHindered || record.acceptedAt <= placed.replicatedAt+maxSenderDelay) &&
 		slices.ContainsFunc(checker.chain.epochs[placed.replicatedBy.Epoch-1].GetTerm().Directories, wasFaulty) {
 		record.effectiveAt = delay.from + effectDelay
 	}
 	// A sender that has just left an earlier minority only now learns what the chain decided meanwhile.
+	learnedAt := record.acceptedAt - record.reportDelay
 	for _, earlier := range sender.cutOffs {
-		if earlier.from < decidedAt && (interval{max(decidedAt, record.acceptedAt-UptimeBeforeAcceptance), record.acceptedAt}).containsEnd(earlier) {
+		if earlier.from < decidedAt && (interval{max(decidedAt, record.acceptedAt-UptimeBeforeAcceptance), learnedAt}).containsEnd(earlier) {
 			record.effectiveAt = earlier.until + effectDelay
 		}
 	}
