@@ -77,7 +77,11 @@ func TestOperatorAppointsAndReplacesDirectories(t *testing.T) {
 	admin.CheckRefusal("expected 4 or 6", listChangeArguments("appoint", "A", "B", "C")...)
 	admin.CheckRefusal("twice", listChangeArguments("appoint", "A", "B", "C", "a")...)
 	admin.CheckRefusal("is not a directory", listChangeArguments("replace", "A", "B")...)
+	previousSerial := network.GetHealth().PublishedSerial
 	admin.Run(listChangeArguments("appoint", "directory", "A", "B", "C")...)
+	if health := network.GetHealth(); health.PublishedSerial == previousSerial || !health.HasSpread {
+		t.Errorf("appoint returned before the relays had the roster with the grants: %+v", health)
+	}
 	if set := waitForDirectories(network, "directory live, A live, B live, C live"); set.Epoch != 2 {
 		t.Errorf("the epoch is %d; expected 2, because a refusal signs nothing", set.Epoch)
 	}

@@ -1,12 +1,17 @@
 package operator
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"treecast/internal/admin/appointment"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/desk"
 	"treecast/internal/host/rsatoken"
+	"treecast/internal/host/wait"
 )
 
 // tokenKeyLifetime bounds the tokens that a member can save up. Each new key costs
@@ -35,6 +40,32 @@ func listGrantees(signed *roster.Roster) (grantees []roster.Index) {
 func (operator *Operator) areGrantsOutdated(newest *roster.Roster) bool {
 	return newest != nil && newest.HasTokens() &&
 		!slices.Equal(listGrantees(newest), rsatoken.SelectGrantees(operator.listTokenIssuers(newest), newest.MemberCount(), newest.Member))
+}
+
+// WaitForGrants waits up to contactTimeout until the relays have a roster that grants the token key to the
+// directories of epoch. It returns that roster's activation time, or the zero time if it is in force.
+func (operator *Operator) WaitForGrants(ctx context.Context, epoch *chain.Epoch) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	for {
+		newest, err := operator.findNewestRoster()
+		if err != nil || newest == nil || !newest.HasTokens() {
+			return time.Time{}, err
+		}
+		isGranted := !slices.ContainsFunc(rsatoken.SelectGrantees(appointment.ListMembers(epoch), newest.MemberCount(), newest.Member),
+			func(member roster.Index) bool { return !newest.TokenKey.IsGrantedTo(member) })
+		activation := desk.GetActivationTime(newest.Header)
+		if isGranted && activation.Before(time.Now()) {
+			return time.Time{}, nil
+		}
+		health, err := operator.FetchHealth()
+		if err != nil || isGranted && health.PublishedSerial >= newest.Serial && health.HasSpread {
+			return activation, err
+		}
+		if wait.Sleep(ctx, registryPollInterval) != nil {
+			return time.Time{}, errors.New("the relays lack the roster that grants it; see \"treecast operator status\"")
+		}
+	}
 }
 
 // chooseTokenKey returns the token key of the roster after newest, which may be nil and was published at publishedAt.

@@ -107,6 +107,12 @@ func (flags AppointmentFlags) applyChange(state *operator.Operator, change opera
 		return err
 	}
 	fmt.Printf("Published epoch %d after checkpoint %d, and its %d directories are signing.\n", epoch.Number(), epoch.Base.Height, len(epoch.GetTerm().Directories))
+	// An error would suggest repeating the command, which signs another epoch.
+	if activation, err := state.WaitForGrants(ctx, epoch); err != nil {
+		fmt.Fprintf(os.Stderr, "Warning: new directories may lack the token key, without which a flood can block desks: %v.\n", err)
+	} else if !activation.IsZero() {
+		fmt.Printf("They can issue tokens from %s. Keep your own node running until then.\n", activation.Local().Format(timeLayout))
+	}
 	return nil
 }
 
