@@ -438,3 +438,8 @@ func TestAlertRulesAndGuideNameRealMetrics(t *testing.T) {
 		}
 	}
 }
+
+const (
+	smallNetworkActivationDelay = 20 * time.Second
+	largeNetworkActivationDelay = 15 * time.Minute
+)

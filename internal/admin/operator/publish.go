@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -13,11 +14,7 @@ import (
 	"treecast/internal/host/desk"
 )
 
-// The default times from a roster's publication to its activation. A colluding
-// neighbor can delay a node's download of a large roster by minutes.
 const (
-	smallNetworkActivationDelay = 20 * time.Second
-	largeNetworkActivationDelay = 15 * time.Minute
 	// MinActivationDelay lets an update spread and a joining desk fetch it.
 	MinActivationDelay = 3 * time.Second
 	// maxTimeError is how far network time may move back before a pending roster is replaced.
@@ -252,13 +249,7 @@ func newUnknownRosterError(serial uint64) error {
 }
 
 func chooseActivationDelay(configured time.Duration, memberCount int) time.Duration {
-	switch {
-	case configured != 0:
-		return configured
-	case memberCount < roster.MinAnonymousMemberCount:
-		return smallNetworkActivationDelay
-	}
-	return largeNetworkActivationDelay
+	return cmp.Or(configured, roster.GetActivationDelay(memberCount))
 }
 
 func hasContent(signed *roster.Roster, parameters roster.Parameters, members []roster.Member) bool {

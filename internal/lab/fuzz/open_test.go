@@ -5,14 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"treecast/internal/testutil/knownbug"
 )
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
 	for fileName, bugName := range map[string]string{
-		"framing-keeps-tips-pending.toml":    "framing-keeps-tips-pending",
-		"no-issuer-after-a-replacement.toml": "no-issuer-after-a-replacement",
+		"framing-keeps-tips-pending.toml": "framing-keeps-tips-pending",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
@@ -34,4 +34,26 @@ func TestOpenSchedulesKeepThePromises(t *testing.T) {
 			knownbug.ExpectFailure(t, bugName, violation)
 		})
 	}
+}
+
+func TestNewMonitorIssuesTokensWithoutTheOperator(t *testing.T) {
+	t.Parallel()
+	// Every fault but the loss of hosts ends within 90 s.
+	const bugName, maxLatency = "no-issuer-after-a-replacement", 5 * time.Minute
+	document, err := os.ReadFile(filepath.Join("open", bugName+".toml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := Check(t.Context(), string(document))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(report.Violations) > 0 || report.SubmitToAcceptMaxS == nil {
+		t.Fatalf("expected accepted broadcasts and no violation:\n%s", report.FormatSummary())
+	}
+	var violation error
+	if *report.SubmitToAcceptMaxS > maxLatency.Seconds() {
+		violation = errors.New(report.FormatSummary())
+	}
+	knownbug.ExpectFailure(t, bugName, violation)
 }

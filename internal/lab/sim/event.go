@@ -39,6 +39,7 @@ const (
 	eventUplinkReady
 	eventBoot
 	eventEpoch
+	eventRoster // number is the serial
 	eventResubmit
 	eventPlanned // number indexes plan.Events
 	eventSubmit  // number indexes plan.Submissions, here and below

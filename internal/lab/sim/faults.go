@@ -21,6 +21,8 @@ func (peer *peer) handleHostTimer(timer *event) {
 		peer.serveBacklogs()
 	case eventBoot:
 		peer.start(scenario.DiskKept)
+	case eventRoster:
+		peer.receiveIssuedRoster(timer.number)
 	case eventEpoch:
 		peer.receiveEpoch(peer.simulation.operator.epoch)
 	case eventPlanned:
@@ -82,7 +84,7 @@ func (peer *peer) applyPlannedEvent(number int32) {
 			peer.recorder.EndAbsence(peer.now, checker.AbsenceReadErrors)
 		}
 	case scenario.EventIssueRoster:
-		peer.receiveIssuedRoster(number)
+		peer.receiveIssuedRoster(int32(peer.simulation.rosters.byEvent[number].Serial))
 	case scenario.EventStaleRoster:
 		peer.staleRosterCount++
 	case scenario.EventRefreshRoster:

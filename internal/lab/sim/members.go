@@ -44,28 +44,38 @@ func (catalog *rosterCatalog) buildRosters(plan *scenario.Plan) (*roster.Roster,
 		}
 		members[index] = member
 	}
-	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), Parameters: plan.Parameters, TokenKey: fasttoken.NewKey(0, plan.Directories...)}
-	operator := deriveOperatorKey(plan)
-	sign := func() (*roster.Roster, error) {
-		signed, err := roster.Sign(operator, header, members)
-		if err == nil && plan.HasLargeNetworkRules {
-			signed = signed.SimulateAsLarge(plan.GetLargeNetworkSize())
-		}
-		return signed, err
-	}
-	first, err := sign()
-	catalog.byEvent, catalog.bySerial = map[int32]*roster.Roster{}, map[uint64]*roster.Roster{header.Serial: first}
+	catalog.members, catalog.byEvent, catalog.bySerial = members, map[int32]*roster.Roster{}, map[uint64]*roster.Roster{}
+	key := fasttoken.NewKey(0, plan.Directories...)
+	err := catalog.signRoster(plan, 0, key)
 	for number, planned := range plan.Events {
-		if planned.Kind != scenario.EventIssueRoster || err != nil {
-			continue
+		if planned.Kind == scenario.EventIssueRoster && err == nil {
+			err = catalog.signRoster(plan, getActivationRound(plan, clock.Network(epoch).Add(planned.ActivationAt)), key)
+			catalog.byEvent[int32(number)] = catalog.newest
 		}
-		header.Serial++
-		header.Seed = deriveSeed(plan, "schedule", 0, int32(header.Serial))
-		header.ActivationRound = schedule.NewTimetable(plan.Parameters).GetRound(clock.Network(epoch).Add(planned.ActivationAt-1)) + 1
-		catalog.bySerial[header.Serial], err = sign()
-		catalog.byEvent[int32(number)] = catalog.bySerial[header.Serial]
 	}
-	return first, err
+	return catalog.bySerial[1], err
+}
+
+func getActivationRound(plan *scenario.Plan, activation clock.Network) uint64 {
+	return schedule.NewTimetable(plan.Parameters).GetRound(activation.Add(-1)) + 1
+}
+
+// signRoster adds the next serial to the catalog. No peer may run meanwhile.
+func (catalog *rosterCatalog) signRoster(plan *scenario.Plan, activationRound uint64, key roster.TokenKey) error {
+	header := roster.Header{Serial: 1, Seed: deriveSeed(plan, "schedule", 0, 0), ActivationRound: activationRound, Parameters: plan.Parameters, TokenKey: key}
+	if catalog.newest != nil {
+		header.Serial = catalog.newest.Serial + 1
+		header.Seed = deriveSeed(plan, "schedule", 0, int32(header.Serial))
+	}
+	signed, err := roster.Sign(deriveOperatorKey(plan), header, catalog.members)
+	if err != nil {
+		return err
+	}
+	if plan.HasLargeNetworkRules {
+		signed = signed.SimulateAsLarge(plan.GetLargeNetworkSize())
+	}
+	catalog.newest, catalog.bySerial[header.Serial] = signed, signed
+	return nil
 }
 
 func (simulation *simulation) newHeaderCipher(members *roster.Roster, index roster.Index) onion.HeaderCipher {

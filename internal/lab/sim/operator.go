@@ -11,6 +11,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/lab/fasttoken"
 	"treecast/internal/lab/scenario"
 )
 
@@ -85,6 +86,9 @@ func (operator *operator) checkDirectories(now time.Duration) error {
 	members := operator.listDirectories()
 	relays := operator.listReachable(now, members)
 	operator.publishEpoch(now, relays)
+	if err := operator.publishGrants(now, members); err != nil {
+		return err
+	}
 	// Churn can stop a member of a delayed epoch for good once a later epoch omits it.
 	if len(operator.planned) > 1 && now >= operator.planned[1].At && !operator.canAppoint(now, operator.planned[0].Directories) {
 		operator.planned = operator.planned[1:]
@@ -136,6 +140,34 @@ func (operator *operator) publishEpoch(now time.Duration, relays []*peer) {
 			relay.setTimer(now, event{kind: eventEpoch})
 		}
 	}
+}
+
+// publishGrants signs a roster with a new token key for directories, as the operator's service does once its
+// node follows their chain. The scenario's rosters have fixed serials, so it waits until those are in force.
+func (operator *operator) publishGrants(now time.Duration, directories []roster.Index) error {
+	plan, catalog := operator.simulation.plan, &operator.simulation.rosters
+	member, hasHost := catalog.newest.Directory()
+	lacksGrant := func(directory roster.Index) bool {
+		return directory != member && !catalog.newest.TokenKey.IsGrantedTo(directory)
+	}
+	if !hasHost || !slices.ContainsFunc(directories, lacksGrant) || len(operator.listReachable(now, []roster.Index{member})) == 0 {
+		return nil
+	}
+	host := &operator.simulation.peers[member]
+	status := host.getStatus()
+	if status.Chain.Head.Epoch != operator.epoch.ID() || !status.Chain.IsFresh || status.RosterSerial != catalog.newest.Serial {
+		return nil
+	}
+	delay := roster.GetActivationDelay(len(plan.Peers))
+	if plan.HasLargeNetworkRules {
+		delay = roster.GetActivationDelay(plan.GetLargeNetworkSize())
+	}
+	key := fasttoken.NewKey(uint8(catalog.newest.Serial), directories...)
+	if err := catalog.signRoster(plan, getActivationRound(plan, status.Time.Network.Add(delay)), key); err != nil {
+		return fmt.Errorf("sign the roster for epoch %d: %w", operator.epoch.ID(), err)
+	}
+	host.setTimer(now, event{kind: eventRoster, number: int32(catalog.newest.Serial)})
+	return nil
 }
 
 // needsRepair reports whether too many of the reachable directories have lost their key or stopped for a quorum.

@@ -84,8 +84,8 @@ type peer struct {
 	runningSince time.Duration
 	// recoveredStartCount is startCount once listUnrecovered has found the process healthy.
 	recoveredStartCount int32
-	// issuedRosterEvents numbers the events in which the operator gave the peer a roster.
-	issuedRosterEvents []int32
+	// issuedSerials are those of the rosters that the operator gave the peer.
+	issuedSerials []int32
 	// deferred holds the events that await the end of a pause.
 	deferred             []event
 	deferredDatagramSize int

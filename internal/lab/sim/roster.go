@@ -23,6 +23,8 @@ type rosterCatalog struct {
 	// byEvent maps the number of each scenario.EventIssueRoster to its roster.
 	byEvent  map[int32]*roster.Roster
 	bySerial map[uint64]*roster.Roster
+	newest   *roster.Roster
+	members  []roster.Member
 	// resultByDigest maps the digest of a download to a func() *roster.Roster, so that
 	// equal downloads are assembled and compared once.
 	resultByDigest sync.Map
@@ -88,24 +90,24 @@ func (peer *peer) installRoster(next *roster.Roster) error {
 }
 
 // receiveIssuedRoster is the operator replacing the peer's roster_file.
-func (peer *peer) receiveIssuedRoster(eventNumber int32) {
-	if !slices.Contains(peer.issuedRosterEvents, eventNumber) {
-		peer.issuedRosterEvents = append(peer.issuedRosterEvents, eventNumber)
+func (peer *peer) receiveIssuedRoster(serial int32) {
+	if !slices.Contains(peer.issuedSerials, serial) {
+		peer.issuedSerials = append(peer.issuedSerials, serial)
 	}
 	if peer.isRunning() {
-		err := peer.installRoster(peer.simulation.rosters.byEvent[eventNumber])
+		err := peer.installRoster(peer.simulation.rosters.bySerial[uint64(serial)])
 		if peer.applyActions(); !errors.Is(err, roster.ErrUpdatePending) {
 			return
 		}
 	}
-	peer.setTimer(peer.now+rosterPollInterval, event{kind: eventPlanned, number: eventNumber})
+	peer.setTimer(peer.now+rosterPollInterval, event{kind: eventRoster, number: serial})
 }
 
 // restoreIssuedRosters passes on again what the operator gave the peer: roster_file
 // is configuration, and outlives a loss of the data directory.
 func (peer *peer) restoreIssuedRosters() {
-	for _, eventNumber := range peer.issuedRosterEvents {
-		peer.setTimer(peer.now, event{kind: eventPlanned, number: eventNumber})
+	for _, serial := range peer.issuedSerials {
+		peer.setTimer(peer.now, event{kind: eventRoster, number: serial})
 	}
 }
 

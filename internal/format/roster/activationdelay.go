@@ -1,0 +1,12 @@
+package roster
+
+import "time"
+
+// GetActivationDelay returns the default time from a roster's publication to its activation. A colluding
+// neighbor can delay a node's download of a large roster by minutes.
+func GetActivationDelay(memberCount int) time.Duration {
+	if memberCount < MinAnonymousMemberCount {
+		return 20 * time.Second
+	}
+	return 15 * time.Minute
+}
