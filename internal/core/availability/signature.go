@@ -66,8 +66,11 @@ func (tracker *Tracker) IsDirectory(member roster.Index) bool {
 	return tracker.isDirectory(tracker.Epoch.ID(), member)
 }
 
+// isProposal reports whether bitmap lacks a second signature that it needs. The single directory of an
+// earlier epoch may be the corrupt one of the newest, so it can no longer sign alone.
 func (tracker *Tracker) isProposal(bitmap *Bitmap) bool {
-	return bitmap.Signer() == bitmap.getCountersigner() && len(tracker.listDirectories(bitmap.getEpoch())) > 1
+	directoryCount := len(tracker.listDirectories(bitmap.getEpoch()))
+	return bitmap.Signer() == bitmap.getCountersigner() && directoryCount > 0 && max(directoryCount, len(tracker.listDirectories(tracker.Epoch.ID()))) > 1
 }
 
 // countersignProposal signs at most one proposal per serial, which bounds what a corrupt monitor can make nodes forward.

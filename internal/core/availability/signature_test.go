@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/chaintest"
 	"treecast/internal/testutil/rostertest"
@@ -46,6 +47,19 @@ func TestBitmapNeedsTwoDirectoriesOfOneEpoch(t *testing.T) {
 	tracker := newTracker(network)
 	if tracker.Epoch = chaintest.NewTerm(network.Operator, nil, 0).Epoch; tracker.VerifyBitmap(proposal) != nil {
 		t.Error("the bitmap of a single directory is invalid")
+	}
+}
+
+func TestFormerSingleDirectoryCannotSignAlone(t *testing.T) {
+	network := newNetwork(t)
+	tracker := newTracker(network)
+	tracker.Epoch = chaintest.NewTerm(network.Operator, nil, 0).Epoch
+	installBitmap(t, at(10), signProposal(network, 0, availability.Findings{IssuedAt: at(10)}), tracker)
+	tracker.FollowChain(clock.Instant{Network: at(11)}, chaintest.NewTerm(network.Operator, tracker.Epoch, 0, 1, 2, 3).Epoch, nil)
+	installBitmap(t, at(103), signProposal(network, 0, availability.Findings{IssuedAt: at(100), AuditLevel: availability.MaxAuditLevel}), tracker)
+	checkActive(t, at(103), 0, 10, tracker)
+	if !tracker.IsFaultyMonitor(clock.Instant{Local: clock.Local(at(103)), Network: at(103)}, 0) {
+		t.Error("a monitor that signs only for the first epoch does not count as faulty")
 	}
 }
 
