@@ -146,6 +146,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk dropped most of its first stock of tokens after an outage](first-stock-dropped-after-outage.md)
 - [Two tests that failed by chance](flaky-tests.md)
 - [In a flood, a node with one honest neighbor got tips 2 minutes late](flood-delays-tips-with-one-holder.md)
+- [A flood made the audits take honest relays for colluders](flood-raises-audit-level.md)
 - [The floor passed a tip as soon as it was replicated](floor-passes-tip-at-replication.md)
 - [`Follow` hung on a stalled stream](follow-hangs-on-stalled-stream.md)
 - [`Follow` repeated a request that could never succeed](follow-hides-request-errors.md)
@@ -154,6 +155,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
 - [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
 - [A node that missed heights missed a fork](fork-across-missing-heights.md)
+- [The first epoch's directory could go on signing bitmaps alone](former-single-directory-signs-alone.md)
 - [`forward` replaced a correction by its tip](forward-undoes-correction.md)
 - [A flood of frames took memory](frame-flood-grows-memory.md)
 - [Framed relays stayed excluded from a small network](framed-relays-stay-excluded.md)

@@ -25,6 +25,9 @@ const (
 	auditDeviations = 2.5
 	// An audit starts again if its cohort has under minCohortShare of the absent relays.
 	minCohortShare = 0.85
+	// A completed audit expires after auditLifetimeFactor times its duration, so that a monitor
+	// cannot keep an outlier by restarting the later audits. That covers a successor at the quiet pace.
+	auditLifetimeFactor = 3
 )
 
 // Auditor bounds the share of the colluders that senders leave out. Its load does not depend on the size of the network.
@@ -37,6 +40,8 @@ type Auditor struct {
 	duties             *schedule.Schedule
 	round              uint64
 	running, completed audit
+	// expiryRound is the last round in which completed counts.
+	expiryRound uint64
 }
 
 // audit samples a cohort: the relays that were absent at its start.
@@ -48,7 +53,7 @@ type audit struct {
 	// pending awaits reports, and is in the order of rounds.
 	pending []auditDraw
 	// Of drawCount random relays, onlineCount were in the cohort and have reported. For reachedCount of
-	// those, the parent has reported the probe. passCount probes have arrived at the child.
+	// those, the parent has reported the probe. passCount probes have arrived at the child, or have met a flood.
 	drawCount, onlineCount, reachedCount, passCount float64
 }
 
@@ -57,6 +62,8 @@ type auditDraw struct {
 	round uint64
 	// hops are the audited relay's parent, itself and its child.
 	hops []hop
+	// isFlooded: one of hops has reported so many cells that an honest relay may have discarded the probe.
+	isFlooded bool
 }
 
 // getFaultShares returns the shares of the relays that may collude, and that may be honest but faulty.
@@ -109,14 +116,25 @@ func (auditor *Auditor) requestReports(order *wire.PathOrder) (hops []hop) {
 // HandleHeartbeat takes the reports that DrawProbes has requested.
 func (auditor *Auditor) HandleHeartbeat(from roster.Index, heartbeat *wire.Heartbeat) {
 	for _, report := range heartbeat.Reports {
-		for _, draw := range auditor.running.pending {
+		for drawIndex := range auditor.running.pending {
+			draw := &auditor.running.pending[drawIndex]
 			for index := range draw.hops {
 				if step := &draw.hops[index]; step.duty == (duty{report.Round, from, uint32(report.Layer)}) {
 					step.hasReport, step.isConfirmed = !heartbeat.IsPortClosed, slices.Contains(report.Digests, step.digest)
+					draw.isFlooded = draw.isFlooded || len(report.Digests) >= auditor.getFloodedSize(int(report.Layer))
 				}
 			}
 		}
 	}
+}
+
+// getFloodedSize returns the least batch of a hop in layer with which a probe can exceed a limit. Honest senders
+// leave the audited relay out, and all of its cells may have been routed over the probe's edges.
+func (auditor *Auditor) getFloodedSize(layer int) int {
+	if layer == auditedLayer {
+		return auditor.duties.GetEdgeLimit(layer)
+	}
+	return auditor.duties.GetBatchLimit(layer)
 }
 
 // countSweepRounds returns the rounds in which the first pool passes over all relays. Every leak needs a
@@ -130,13 +148,16 @@ func (auditor *Auditor) advanceAudits(duties *schedule.Schedule, round uint64, a
 	if auditor.duties = duties; round-auditor.round > auditor.countSweepRounds()/2 { // Relays may have returned meanwhile.
 		*running, auditor.completed = audit{}, audit{}
 	}
-	auditor.round = round
+	if auditor.round = round; round > auditor.expiryRound {
+		auditor.completed = audit{}
+	}
 	running.remaining, auditor.completed.remaining = running.remaining.Intersect(absence), auditor.completed.remaining.Intersect(absence)
 	for len(running.pending) > 0 && duties.GetSlot(running.pending[0].round, auditedLayer+1).End.Add(transitTimeout) <= duties.GetRoundStart(round) {
-		running.countDraw(running.pending[0].hops)
+		running.countDraw(running.pending[0])
 		running.pending = running.pending[1:]
 	}
 	if running.drawCount >= auditDrawCount && round-running.firstRound >= auditor.countSweepRounds() {
+		auditor.expiryRound = round + auditLifetimeFactor*(round-running.firstRound)
 		auditor.completed, *running = *running, audit{}
 	}
 	if absentCount := absence.CountAbsentRelays(duties.Roster()); float64(running.remaining.CountAbsent()) < minCohortShare*float64(absentCount) {
@@ -144,16 +165,17 @@ func (auditor *Auditor) advanceAudits(duties *schedule.Schedule, round uint64, a
 	}
 }
 
-func (counts *audit) countDraw(hops []hop) {
+func (counts *audit) countDraw(draw auditDraw) {
+	hops := draw.hops
 	if counts.drawCount++; hops == nil {
 		return
 	}
 	if hops[1].hasReport {
-		if counts.onlineCount++; hops[0].isConfirmed {
+		if counts.onlineCount++; hops[0].isConfirmed || draw.isFlooded {
 			counts.reachedCount++
 		}
 	}
-	if hops[2].isConfirmed {
+	if hops[2].isConfirmed || hops[1].hasReport && draw.isFlooded {
 		counts.passCount++
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"treecast/internal/testutil/rostertest"
 )
 
+const fullBatchSize = 62
+
 // population assigns roles by a member's percentile, which is its index modulo 100. The first 20 collude.
 type population struct {
 	// The first absentColluderCount percentiles are left out, and forward nothing. So do the last offlineCount
@@ -20,6 +22,8 @@ type population struct {
 	absentColluderCount, offlineCount, brokenCount, victimCount roster.Index
 	// hasClosedPorts: the broken relays report a closed port. losesProbes: no probe leaves the auditor.
 	hasClosedPorts, losesProbes bool
+	// The honest relays of floodedLayer have full batches, from which they discard three probes in four.
+	floodedLayer int
 }
 
 func (roles population) buildAbsence(memberCount int) schedule.Absence {
@@ -38,8 +42,11 @@ func (roles population) reportProbe(auditor *monitor.Auditor, order *wire.PathOr
 	for index, relay := range order.Path {
 		isColluder, isOffline, isFaulty := relay%100 < 20, relay%100 >= 100-roles.offlineCount, relay%100 >= 100-roles.offlineCount-roles.brokenCount
 		report := wire.DutyReport{Round: order.Round, Layer: uint8(index + 1)}
+		if index+1 == roles.floodedLayer && !isColluder {
+			report.Digests, hasArrived = make([]wire.KeyDigest, fullBatchSize), hasArrived && order.Seed[0]%4 == 0
+		}
 		if hasArrived && (!isColluder || index < 3) {
-			report.Digests = []wire.KeyDigest{onion.ComputePathDigest(order, index+1)}
+			report.Digests = append(report.Digests, onion.ComputePathDigest(order, index+1))
 		}
 		if !isOffline {
 			auditor.HandleHeartbeat(relay, &wire.Heartbeat{IsPortClosed: isFaulty && roles.hasClosedPorts, Reports: []wire.DutyReport{report}})
@@ -87,6 +94,9 @@ func TestAuditLevelStaysBelowTheShareOfAbsentColluders(t *testing.T) {
 			"fewer droppers hide them":     {population{absentColluderCount: 2, victimCount: 18, offlineCount: 15}, 0},
 			"many relays are offline":      {population{offlineCount: 35}, 0},
 			"faulty relays are online":     {population{brokenCount: 15, victimCount: 5}, 0},
+			"parents are flooded":          {population{victimCount: 25, offlineCount: 15, floodedLayer: 2}, 0},
+			"victims are flooded":          {population{victimCount: 25, offlineCount: 15, floodedLayer: 3}, 0},
+			"children are flooded":         {population{victimCount: 25, offlineCount: 15, floodedLayer: 4}, 0},
 			"many ports are closed":        {population{brokenCount: 30, hasClosedPorts: true}, 0},
 			"the auditor's cells are lost": {population{victimCount: 25, offlineCount: 10, losesProbes: true}, 0},
 		} {
@@ -117,5 +127,26 @@ func TestAuditDoesNotCoverColludersThatHaveReturned(t *testing.T) {
 		if level := droppers.runAudit(auditor, duties, 1120, 1)[0]; level != 0 {
 			t.Errorf("the level is %d after 20 rounds with colluders in the pools, which the auditor has missed: %t; expected 0", level, isMissed)
 		}
+	}
+}
+
+func TestMonitorCannotKeepAnOldAuditByRestartingTheLaterOnes(t *testing.T) {
+	duties, auditor := newLargeSchedule(t, 1000), newAuditor()
+	if level := (population{brokenCount: 30}).runAudit(auditor, duties, 1000, 70)[69]; level == 0 {
+		t.Fatal("the level is 0 while 30% of the relays drop; expected a higher one")
+	}
+	// Those relays work again, and the monitor leaves out more of them in one round of 30.
+	absence, widened := population{brokenCount: 30}.buildAbsence(1000), population{brokenCount: 40}.buildAbsence(1000)
+	for round := uint64(1070); round < 1370; round++ {
+		active := absence
+		if round%30 == 0 {
+			active = widened
+		}
+		for _, order := range auditor.DrawProbes(duties, round, active, nil) {
+			population{}.reportProbe(auditor, order)
+		}
+	}
+	if level := auditor.GetLevel(absence); level != 0 {
+		t.Errorf("the level is %d after the absent relays have worked for 300 rounds; expected 0", level)
 	}
 }

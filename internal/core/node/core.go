@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/core/counter"
 	"treecast/internal/core/directory"
 	"treecast/internal/core/gossip"
@@ -157,6 +158,8 @@ type Status struct {
 	HasBitmap bool
 	// BitmapSigner has signed the bitmap in use, if there is one.
 	BitmapSigner roster.Index
+	// AuditLevel is that of the bitmap in use.
+	AuditLevel availability.AuditLevel
 	// Absence holds the relays that senders leave out. ExcludedShare is the share of all
 	// relays that are in it because they failed the directory's path probes.
 	Absence       schedule.Absence

@@ -57,7 +57,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	status.NeighborRosterSerial = node.gossip.GetNeighborRosterSerial()
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
 	if bitmap := node.availability.GetActive(node.now.Network); bitmap != nil {
-		status.BitmapSigner = bitmap.Signer()
+		status.BitmapSigner, status.AuditLevel = bitmap.Signer(), bitmap.AuditLevel()
 		status.Absence, status.ExcludedShare = bitmap.Absence(), min(float64(bitmap.ExcludedCount())/float64(node.roster.RelayCount()), 1)
 	}
 	warn := func(applies bool, code, message string) {

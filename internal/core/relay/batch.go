@@ -13,15 +13,6 @@ import (
 	"treecast/internal/format/wire"
 )
 
-// A relay mixes at most limitFactor times the mean batch plus limitSlack cells, which
-// honest traffic rarely exceeds. The limits per parent keep colluders from adding much
-// more. A full batch keeps the first cell of each edge before any second one, and most
-// honest edges carry at most one.
-const (
-	limitFactor = 2.5
-	limitSlack  = 12
-)
-
 // batch collects the cells of one duty: one layer of one round.
 type batch struct {
 	generation  *generation
@@ -165,7 +156,8 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 		}
 		relay.replays.recordClosedBatch(closed)
 		duties := closed.generation.schedule
-		if limit := int(limitFactor*duties.GetMeanBatchSize(closed.layer)) + limitSlack; len(closed.cells) > limit {
+		// A full batch keeps the first cell of each edge before any second one, and most honest edges carry at most one.
+		if limit := duties.GetBatchLimit(closed.layer); len(closed.cells) > limit {
 			relay.Counters.Increment(counter.BatchFlooded)
 			relay.shuffleCells(closed.cells)
 			slices.SortStableFunc(closed.cells, func(a, b mixedCell) int { return a.rank - b.rank })

@@ -26,6 +26,10 @@ const (
 	// relays, and spreadFactor for each root copy.
 	minSpreadPoolSize = 16
 	spreadFactor      = 4
+
+	// Honest traffic rarely exceeds batchLimitFactor times the mean batch plus batchLimitSlack cells.
+	batchLimitFactor = 2.5
+	batchLimitSlack  = 12
 )
 
 // Group is a range of offsets in a pool.
@@ -73,6 +77,11 @@ func (schedule *Schedule) isInGroup(member roster.Index, round uint64, layer int
 func computeLimit(meanCount float64) int {
 	crowdedCount := crowdingFactor * meanCount
 	return int(math.Ceil(crowdedCount + limitDeviations*math.Sqrt(crowdedCount) + skewAllowance))
+}
+
+// GetBatchLimit returns the most cells that a relay of layer mixes in a round.
+func (schedule *Schedule) GetBatchLimit(layer int) int {
+	return int(batchLimitFactor*schedule.GetMeanBatchSize(layer)) + batchLimitSlack
 }
 
 // GetEdgeLimit returns the most cells that a relay of layer takes from one parent in a round.

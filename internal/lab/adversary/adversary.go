@@ -93,7 +93,10 @@ func (adversary *Adversary) createBehavior(colluder *Colluder) Behavior {
 	if adversary.isDecoy(colluder.Node.Self) {
 		return newDropper(colluder)
 	}
-	if adversary.Settings.DirectoryDecoyShare > 0 {
+	if adversary.Settings.IsFloodingAudits {
+		return auditFramer{newAuditFlooder(colluder), adversary}
+	}
+	if adversary.isAttackingAudits() {
 		return auditFramer{adversary.newBehavior(colluder), adversary}
 	}
 	return adversary.newBehavior(colluder)
@@ -109,7 +112,7 @@ func (adversary *Adversary) WrapCore(core node.Core, config node.Config) node.Co
 	switch {
 	case isDirectory && isSplit:
 		return newSplitDirectory(corruptDirectory{core, adversary}, config)
-	case isDirectory && adversary.Settings.HasCorruptDirectory && adversary.Settings.DirectoryDecoyShare > 0:
+	case isDirectory && adversary.Settings.HasCorruptDirectory && adversary.isAttackingAudits():
 		return &decoyDirectory{splitDirectory: newSplitDirectory(corruptDirectory{core, adversary}, config)}
 	case isSplit && !adversary.IsColluder[config.Self]:
 		return &splitTarget{Core: core, adversary: adversary, timetable: schedule.NewTimetable(config.Roster.Parameters)}

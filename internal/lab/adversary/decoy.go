@@ -16,6 +16,10 @@ import (
 // The attack in this file aims at the directories' audits. A corrupt monitor leaves out its honest victims together with
 // adversary.directory_decoy_share of the colluders, which drop everything, and claims the highest audit level.
 
+func (adversary *Adversary) isAttackingAudits() bool {
+	return adversary.Settings.DirectoryDecoyShare > 0 || adversary.Settings.IsFloodingAudits
+}
+
 func (adversary *Adversary) isDecoy(member roster.Index) bool {
 	return adversary.IsColluder[member] && hashToShare(member, 0) < adversary.Settings.DirectoryDecoyShare
 }
@@ -23,6 +27,7 @@ func (adversary *Adversary) isDecoy(member roster.Index) bool {
 // decoyDirectory replaces the bitmaps of its core by one for each second.
 type decoyDirectory struct {
 	*splitDirectory
+	levelTimer
 	second clock.Network
 }
 
@@ -35,8 +40,12 @@ func (directory *decoyDirectory) Tick(now clock.Local) {
 	}
 	findings := directory.buildFindings(now, status.Chain.Epoch.ID())
 	directory.second, findings.IssuedAt, findings.HopSuccess = second, status.Time.Network, math.MaxUint8
+	victimShare := adversary.Settings.DirectoryVictimShare
+	if adversary.Settings.IsFloodingAudits && directory.hasSettled(now, status.AuditLevel) && time.Duration(status.Time.Network)%restartInterval < time.Second {
+		victimShare *= restartVictimFactor
+	}
 	for member := range roster.Index(members.MemberCount()) {
-		if (adversary.isDecoy(member) || adversary.isVictim(member, adversary.Settings.DirectoryVictimShare)) && !slices.Contains(findings.Absent, member) {
+		if (adversary.isDecoy(member) || adversary.isVictim(member, victimShare)) && !slices.Contains(findings.Absent, member) {
 			findings.Absent, findings.ExcludedCount = append(findings.Absent, member), findings.ExcludedCount+1
 		}
 	}

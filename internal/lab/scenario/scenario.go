@@ -131,6 +131,8 @@ type Adversary struct {
 	DirectoryVictimShare float64 `toml:"directory_victim_share"`
 	// DirectoryDecoyShare of the colluders drop everything, whatever Behavior is. A corrupt directory leaves them out.
 	DirectoryDecoyShare float64 `toml:"directory_decoy_share,omitempty"`
+	// IsFloodingAudits: the colluders also overflow the batches that the audits of a corrupt directory's victims pass.
+	IsFloodingAudits bool `toml:"flood_audits,omitempty"`
 	// HasStolenDirectoryKey gives BehaviorSplit the key of a second directory, which is beyond the threat model.
 	HasStolenDirectoryKey bool `toml:"stolen_directory_key,omitempty"`
 	// DirectoryBehavior, if not empty, makes the last directory one more colluder, with this behavior.
