@@ -54,6 +54,9 @@ valid if the runs diverge, and gains power where they do not. One pair of runs t
 
 - The first version attributed a plain leak to an irrelevant condition, the first bytes of the key, which helped by chance. Tests without a
   condition now win near ties.
+- That rule hid the signed hour once submissions waited for a node's start (aee6d3fb). The best test without a condition rose from z = 11.5 to 12.4, and
+  with 0.02 bit displaced the hour's, which had 12.6 and 0.11 bit. An explained test with over twice the bits is now reported too. With the seeds 21 and 41
+  that is also the hour's. With 11 and 31 its condition is the number of announcers, so the report can still name only proxies.
 - `stop_on_arrival` was missed until the round of a message's last cell was a feature. The features of messages are chosen in advance
   to that extent, and a leak outside them is missed.
 - The negative control failed, and the finding was real: a sender is never the parent of its own leaf. That is 0.011 bit among 64 peers.

@@ -19,7 +19,9 @@ const (
 	maxKeptTestCount = 100
 	// unconditionalAdvantage keeps a condition that helps only by chance out of a finding.
 	unconditionalAdvantage = 1.1
-	maxFindingCount        = 20
+	// A test that a finding explains is reported too if it has over minBitsRatio times that finding's Bits.
+	minBitsRatio    = 2
+	maxFindingCount = 20
 )
 
 // quantiles are the points at which a message feature is divided into conditions.
@@ -160,6 +162,8 @@ func (report *Report) testCondition(set sampleSet, featureNames []string, tested
 
 // addFindings runs every test. One leak shows in many of them, so it takes the most significant
 // one, subtracts from the others what that one explains, and repeats.
+// z ignores the samples whose sign is 0, so the most significant test can lack the condition
+// that names the leaking messages. The explained test with the most Bits has it.
 func (report *Report) addFindings(set sampleSet, workerCount int) {
 	conditions, featureNames := set.listConditions(), slices.Sorted(maps.Keys(set.peerFeatures))
 	report.TestCount = len(conditions) * len(featureNames)
@@ -168,11 +172,13 @@ func (report *Report) addFindings(set sampleSet, workerCount int) {
 	runParallel(workerCount, len(conditions), func(index int) {
 		kept[index] = report.testCondition(set, featureNames, conditions[index])
 	})
+	isExplained := func(t test) bool { return math.Abs(t.NewZ) <= report.Threshold }
 	for tests := slices.Concat(kept...); len(tests) > 0 && len(report.Findings) < maxFindingCount; {
 		strongest := slices.MinFunc(tests, compareStrengths)
 		report.Findings = append(report.Findings, strongest.Finding)
 		explained := slices.Clone(strongest.sums)
 		squareSum := computeDotProduct(explained, explained)
+		mostInformative := strongest.Finding
 		for index := range tests {
 			remaining := &tests[index]
 			factor := float32(computeDotProduct(remaining.sums, explained) / squareSum)
@@ -180,7 +186,13 @@ func (report *Report) addFindings(set sampleSet, workerCount int) {
 				remaining.sums[channel] -= factor * sum
 			}
 			remaining.NewZ = computeZ(remaining.sums)
+			if isExplained(*remaining) && remaining.Bits > mostInformative.Bits {
+				mostInformative = remaining.Finding
+			}
 		}
-		tests = slices.DeleteFunc(tests, func(t test) bool { return math.Abs(t.NewZ) <= report.Threshold })
+		if mostInformative.Bits > minBitsRatio*strongest.Bits {
+			report.Findings = append(report.Findings, mostInformative)
+		}
+		tests = slices.DeleteFunc(tests, isExplained)
 	}
 }

@@ -20,7 +20,7 @@ func (report *Report) FormatSummary() string {
 				difference.Candidates.formatShares(), difference.Others.formatShares())
 		}
 	}
-	fmt.Fprintf(&text, "\n%d tests on %d channels, of which %d independent ones exceed |z| = %.1f.\n",
+	fmt.Fprintf(&text, "\n%d tests on %d channels give %d findings above |z| = %.1f.\n",
 		report.TestCount, report.ChannelCount, len(report.Findings), report.Threshold)
 	if len(report.Findings) == 0 {
 		return text.String()
