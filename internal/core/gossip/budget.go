@@ -44,7 +44,7 @@ func (gossip *Gossip) declineOffer(neighbor *link, offered wire.Offer) bool {
 }
 
 // awaitsBudget reports whether a declined offer stays queued, because no listing will name it while
-// checkpoints are missing. It gives way after stallTimeout, so that the desk stays current.
-func (gossip *Gossip) awaitsBudget(now, offeredAt clock.Local) bool {
-	return !gossip.Inbox.Chain.IsFresh(now) && now.Sub(offeredAt) < stallTimeout
+// checkpoints are missing. The oldest give way, so that the neighbor's window stays open for new ones.
+func (gossip *Gossip) awaitsBudget(now clock.Local, neighbor *link, offerNumber uint64) bool {
+	return !gossip.Inbox.Chain.IsFresh(now) && neighbor.receiver.receivedCount-offerNumber < wire.OfferWindow/2
 }

@@ -8,17 +8,18 @@ import (
 	"treecast/internal/format/roster"
 )
 
-func TestDeskWithABudgetFetchesABurstWhileTheDirectoriesAreDown(t *testing.T) {
+func TestDeskWithABudgetFetchesABacklogWhileTheDirectoriesAreDown(t *testing.T) {
 	n := newEditedNetwork(t, peerCount, func(_ *roster.Parameters, members []roster.Member) {
 		members[1].IsRelay, members[1].Address = false, netip.AddrPort{}
 	})
 	n.isChainStopped = true
 	n.run(time.Minute)
 	n.cutOff(n.peers[1])
-	n.release(n.peers[2], n.signSingles(200)...)
-	n.run(5 * time.Second)
+	n.release(n.peers[2], n.signLargest(1000)...)
+	n.run(20 * time.Second)
 	n.start(1)
 	n.peers[1].Inbox.DownloadRate = 1
-	n.run(30 * time.Second)
-	n.assertLogEnds(n.peers, 200)
+	n.peers[1].dialer.rotatedAt = n.now.Local.Add(time.Hour) // A new link would repeat the offers.
+	n.run(50 * time.Second)
+	n.assertLogEnds(n.peers, 1000)
 }

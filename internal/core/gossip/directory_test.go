@@ -6,7 +6,6 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/uplink"
-	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -16,11 +15,7 @@ func TestBurstThatADirectoryOffersCausesNoTimeout(t *testing.T) {
 	directory.SetDirectoryPeers([]roster.Index{18})
 	directory.Uplink = uplink.NewBudget(20)
 	const burstSize = 110
-	for index := range byte(burstSize) {
-		signed, err := message.Draft{Hour: hour, Payload: make([]byte, message.MaxPayloadSize)}.Sign(n.members.NetworkID(), message.ChannelKey{index})
-		if err != nil {
-			t.Fatal(err)
-		}
+	for index, signed := range n.signLargest(burstSize) {
 		for _, leaf := range []*peer{directory, n.peers[1+index%19]} {
 			n.release(leaf, signed)
 		}

@@ -244,6 +244,16 @@ func (n *network) signSingles(count int) (messages []*message.Message) {
 	return messages
 }
 
+// signLargest is signSingles with payloads of the largest size.
+func (n *network) signLargest(count int) (messages []*message.Message) {
+	for range count {
+		n.channelCount++
+		channel := messagetest.NewChannel(n.members.NetworkID(), strconv.Itoa(n.channelCount))
+		messages = append(messages, channel.Sign(hour, string(make([]byte, message.MaxPayloadSize))))
+	}
+	return messages
+}
+
 func (n *network) assertLogEnds(peers []*peer, expected int) {
 	n.t.Helper()
 	for _, checked := range peers {
