@@ -328,6 +328,7 @@ Each later sweep was stopped for a newer build or for time. No build has passed 
 | 33300000 | 19a214d with those fixes | 4,591 | 33301872: [the floor passed a new replication](bugs/floor-passes-tip-at-replication.md). 33302850: [no issuer](bugs/no-issuer-after-a-replacement.md), which is open |
 | 33300000 | The same, with the final check of minorities | The 518 of 10,000 with a partition and a corrupt directory | 33308079: the simulator missed an empty checkpoint |
 | 33400000 | ad6ee91 | 2,110 | 33400800: no issuer |
+| 34000000 | 11c0abf | Over 9,000 | [Five](bugs/unanalyzed-schedules.md) |
 
 A profile of 150 schedules showed no cheap way to speed them up. It is flat: the directories' timers take 18%, and no single function over 7.4%.
 

@@ -506,6 +506,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Two neighbors could stop all of a desk's acceptances](two-neighbors-stop-acceptance.md)
 - [Two relays that returned together gave each other a gap](two-returning-relays-lose-channels.md)
 - [Two absences within the retention gave a false gap](two-short-absences-cause-gap.md)
+- [Five random schedules fail](unanalyzed-schedules.md)
 - [After an outage longer than retention, a busy feed failed its new tips for minutes](unconfirmable-tips-block-feeds.md)
 - [An unconfirmed step of the wall clock activated a roster early](unconfirmed-step-activates-roster.md)
 - [Relays that joined together with small logs gave each other a gap](undecided-relays-confirm-each-other.md)

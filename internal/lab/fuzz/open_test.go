@@ -11,8 +11,15 @@ import (
 )
 
 func TestOpenSchedulesKeepThePromises(t *testing.T) {
-	for fileName, bugName := range map[string]string{
-		"framing-keeps-tips-pending.toml": "framing-keeps-tips-pending",
+	for fileName, bug := range map[string]struct {
+		name           string
+		violationCount int
+	}{
+		"framing-keeps-tips-pending.toml":           {"framing-keeps-tips-pending", 1},
+		"clocks-stay-unsynchronized.toml":           {"unanalyzed-schedules", 1},
+		"acceptance-after-an-outbound-cut.toml":     {"unanalyzed-schedules", 1},
+		"acceptance-among-cut-off-directories.toml": {"unanalyzed-schedules", 1},
+		"pending-after-a-rollback-of-all.toml":      {"unanalyzed-schedules", 2},
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
@@ -24,14 +31,14 @@ func TestOpenSchedulesKeepThePromises(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if len(report.Violations) > 1 {
-				t.Errorf("expected only the violation of %s:\n%s", bugName, report.FormatSummary())
+			if len(report.Violations) > bug.violationCount {
+				t.Errorf("expected only the violations of %s:\n%s", bug.name, report.FormatSummary())
 			}
 			var violation error
 			if len(report.Violations) > 0 {
 				violation = errors.New(report.FormatSummary())
 			}
-			knownbug.ExpectFailure(t, bugName, violation)
+			knownbug.ExpectFailure(t, bug.name, violation)
 		})
 	}
 }
