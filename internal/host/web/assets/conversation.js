@@ -117,6 +117,7 @@ async function findReplies() {
   const [field, { secret }, outcome, replies] = [getElement('secret'), readSecret(), getElement('author-outcome'), []];
   if (!secret) return;
   showText(outcome, 'Searching…');
+  const searchText = outcome.firstChild; // Its result must not replace the outcome of a later submission.
   try {
     const { catching_up: isCatchingUp } = await fetchJSON('GET', '/v1/status');
     let missingUntil = '';
@@ -126,13 +127,14 @@ async function findReplies() {
       if (page.missing_until > missingUntil) missingUntil = page.missing_until;
     }
     getElement('replies').replaceChildren(...replies.map(createReplyElement));
-    showOutcome(outcome, [
+    searchText.data = [
       !replies.length && 'This computer stores no reply for this secret.',
       isCatchingUp && 'Treecast is still fetching what it missed, so search again later.',
       missingUntil && `Replies from before ${new Date(missingUntil).toLocaleString()} may be missing here. Another desk may have them.`,
-    ].filter(Boolean).join(' '));
+    ].filter(Boolean).join(' ');
+    showOutcome(outcome, outcome.textContent);
   } catch (error) {
-    showText(outcome, describeError(error));
+    searchText.data = describeError(error);
   }
 }
 
