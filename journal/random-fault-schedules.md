@@ -317,7 +317,7 @@ Each of the 43 parser fuzz targets ran for 4 to 6 s. One failed: a log record wi
 | 32300000 | 716 | None |
 | 32400000 | 1,699 | 1 tip that stayed pending, 1 error in the stricter invariant 8, and 1 [late acceptance in a minority](bugs/late-acceptance-in-a-minority.md) |
 
-Each later sweep was stopped for a newer build or for time. No build has passed 10,000 schedules.
+Each later sweep but the last was stopped for a newer build or for time. No build has passed 10,000 schedules.
 
 | First seed | Commit | Schedules | Failures |
 |---|---|---|---|
@@ -328,7 +328,7 @@ Each later sweep was stopped for a newer build or for time. No build has passed 
 | 33300000 | 19a214d with those fixes | 4,591 | 33301872: [the floor passed a new replication](bugs/floor-passes-tip-at-replication.md). 33302850: [no issuer](bugs/no-issuer-after-a-replacement.md), which is open |
 | 33300000 | The same, with the final check of minorities | The 518 of 10,000 with a partition and a corrupt directory | 33308079: the simulator missed an empty checkpoint |
 | 33400000 | ad6ee91 | 2,110 | 33400800: no issuer |
-| 34000000 | 11c0abf | Over 9,000 | [Five](bugs/unanalyzed-schedules.md) |
+| 34000000 | 11c0abf | 10,000 | [Five](bugs/unanalyzed-schedules.md) |
 
 A profile of 150 schedules showed no cheap way to speed them up. It is flat: the directories' timers take 18%, and no single function over 7.4%.
 

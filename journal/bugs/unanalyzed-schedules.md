@@ -1,6 +1,6 @@
 # Five random schedules fail
 
-**Open, and not analyzed.** They are from the sweep at 11c0abf8. None lost, repeated or reordered a tip, and in none did the checker find a tip accepted that most relays lacked.
+**Open, and not analyzed.** They are from the sweep at 11c0abf8. The checker reported no lost, repeated or reordered tip in them, and no accepted one that most relays lacked.
 
 | Seed | Violation | Main faults |
 |---|---|---|
