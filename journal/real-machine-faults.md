@@ -134,7 +134,7 @@ With restarts and a longer drain added to `flood.toml`, no promise broke, but ea
 reviews, which had recovered only 14 messages per node, and then the restarts. The simulator showed the same without restarts (200 peers, threshold 18/s): after
 the first timeout, between 8 and 156 nodes were strict at a time, and every log grew by 11 a second. The others take a share of the flood that is too small to
 make them strict again, and are more than the 7% from which a message reaches everyone. The rate stays below the threshold, which a member may use anyway, so
-only `docs/floods.md` changed. The earlier run ended with 28 MiB per node; why its flood did not return is unknown.
+only `docs/protocol.md` changed. The earlier run ended with 28 MiB per node; why its flood did not return is unknown.
 
 The scenarios for several hosts now set `require_recovery`. Without it, a node that reported a gap instead of catching up, or failed every broadcast, would have passed.
 

@@ -30,7 +30,7 @@ import (
 const heartbeatRate, reportRate = 25_000, 10_000
 
 // mockMembers plays every member but the directory, in the datagram format of
-// docs/transport.md. It answers probes, and drops cells and path orders, so that
+// docs/wire-format.md. It answers probes, and drops cells and path orders, so that
 // the monitor orders as many path probes as it can.
 type mockMembers struct {
 	socket    *net.UDPConn

@@ -1,7 +1,7 @@
 // Package datagram turns an encoded packet into authenticated, encrypted,
 // equal-sized datagrams with Reed-Solomon parity, and back, and repairs a packet
 // that lost more than its parity. It has no sockets and no handshake.
-// docs/transport.md specifies the format:
+// docs/wire-format.md specifies the format:
 //
 //	version(1) sender(3) packet ID(11) fragment index(1) | packet size(2) fragment | tag(16)
 //

@@ -1,5 +1,5 @@
 // Package transport connects a node to its peers: one UDP socket for packets,
-// and mutual TLS 1.3 links over TCP for frames. docs/transport.md specifies both.
+// and mutual TLS 1.3 links over TCP for frames. docs/wire-format.md specifies both.
 //
 // Nothing arrives by itself: the owner calls Receive at short intervals, and Flush
 // after it has sent frames. A wake-up costs more than the work for one datagram or

@@ -1,6 +1,6 @@
 // Package adversary turns nodes into colluders. It wraps the unchanged protocol
 // core and rewrites what enters and leaves it, so the simulator and real
-// processes run the same attacks. docs/behaviors.md describes them.
+// processes run the same attacks. docs/adversary.md describes them.
 //
 // Only treecast-lab may import this package.
 package adversary

@@ -10,7 +10,7 @@ import (
 )
 
 // LatencyGroup divides the time from submission to 99% of the peers for some broadcasts.
-// docs/scenarios.md describes each field.
+// docs/simulator.md describes each field.
 type LatencyGroup struct {
 	Name                  string  `json:"name"`
 	Count                 int     `json:"count"`

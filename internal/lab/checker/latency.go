@@ -7,7 +7,7 @@ import (
 )
 
 // Service describes how the network served the submissions of a run, or of one phase.
-// docs/scenarios.md describes each field.
+// docs/simulator.md describes each field.
 type Service struct {
 	RefusedShare       *float64 `json:"refused_share"`
 	AnswerP99S         *float64 `json:"answer_p99_s"`

@@ -43,7 +43,7 @@ type Violation struct {
 	Message string `json:"message"`
 }
 
-// Report is the result of a run. docs/scenarios.md describes each field.
+// Report is the result of a run. docs/simulator.md describes each field.
 type Report struct {
 	Scenario      string       `json:"scenario"`
 	Driver        string       `json:"driver"`

@@ -1,5 +1,5 @@
 // Package defect breaks honest nodes on purpose, to show that each check of
-// package checker fails when it should. docs/behaviors.md lists the defects.
+// package checker fails when it should. docs/adversary.md lists the defects.
 //
 // Only treecast-lab may import this package.
 package defect

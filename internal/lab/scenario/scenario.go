@@ -11,7 +11,7 @@ import (
 	"treecast/internal/format/roster"
 )
 
-// Scenario is a validated scenario file. docs/scenarios.md describes each key.
+// Scenario is a validated scenario file. docs/simulator.md describes each key.
 type Scenario struct {
 	// Name is the file's name without its directory and extension.
 	Name        string `toml:"-"`

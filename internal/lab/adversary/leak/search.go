@@ -1,5 +1,5 @@
 // Package leak searches for what the colluders' observations reveal about senders, without
-// knowing any attack. docs/leak-search.md describes the method.
+// knowing any attack. docs/adversary.md describes the method.
 //
 // A pair is two runs of one seed in which each channel has one of two senders (assign.go). All
 // that passes between colluders and honest peers is recorded field by field (tap.go, flatten.go,
