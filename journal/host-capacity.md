@@ -38,3 +38,9 @@ with 5 cores and 45 nodes it received 300 Mbit/s in 40,000 packets a second, and
 
 With a tenth of the hosts lost, more relays were faulty than a bitmap may leave out. Droppers then had 5% of the pools, and 15% during the partition.
 A run that can meet 6 s probably needs 6,000 members or more, and fewer readers per tunnel.
+
+## Why cells are late
+
+**Question.** Are cells late because they queue in a host's tunnel or because its nodes wait for a core, and at how many members per host does that stop at 200 tips/s? Loopback has no such queue.
+1,000 members are the fewest with the default tree. They run on 27 hosts of different sizes, with 25 or 50 members each, so that one run compares five densities.
+A side process on each host measures its own wake-up delay, and the one-way delays to and from an idle host. A second run on 10 hosts does the same without delay and with an MTU of 60,000.
