@@ -64,3 +64,41 @@ valid if the runs diverge, and gains power where they do not. One pair of runs t
 Among 160 peers with the large networks' tree and rules and 1,366 channels, it found nothing under `relay`, under `reveal` or with tokens
 always required. Under `postpone` with first-hop drops it found only the root copies. With restarts it found 0.002 bit in a field of `Status`
 that differs after a start, which was taken for uptime. `leaks.toml` gave four findings in 3,201 channels.
+
+## Counting without the random hold
+
+A colluding first hop knows whose copy it drops, and unless the copies merge, the leaves show how many arrive. Colluding leaves see distinct
+ciphertexts, and honest leaves are the members of the public leaf pool that push with a leaf's forward count, or announce within 240 ms of the release. With two copies of two leaves each,
+four leaves mean that the sender lost no copy in that round, and two that it probably lost one.
+
+The likelihood of each count follows from `fanout` and three probabilities: that a hop succeeds, that a leaf colludes, and that an
+honest leaf announces in time. The estimator fits them to the log, which needs no known sender. Trees with over 32 leaves give it only
+the colluding ones.
+
+`treecast-lab sim scenarios/counted-copies.toml` has that tree, permits channels of 32 among 2,000 peers, and so breaks P4:
+
+| Channel of | 1 | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|---|
+| Named | 0.5% | 2.8% | 15% | 52% | 99% (97 to 99.5) |
+
+The first release held the later broadcasts of a channel for a random time. There, 87% of the channels of 32 are named, and 2% without the count.
+
+## Later searches
+
+`go test ./internal/lab/adversary/leak -v` requires these findings among 64 peers:
+
+| Network | The sender has | For messages with |
+|---|---|---|
+| Separate root copies, and `drop-first` | Fewer cells at colluding first hops in the tree's round | More announcers within 0.4 s |
+| Tips that wait for an hour, without deferral | Fewer frames 17 to 32 rounds earlier | An older signed hour |
+| `no_cover` | More cells at colluding first hops in the tree's round | |
+| `self_release` | An earlier announcement | |
+| `self_release_replies`, `self_release_amendments` | An earlier announcement | The frame of a reply, or of an amendment |
+| `never_pull` | Fewer requests for the message | |
+| `stop_on_arrival` | A later announcement | A later last cell |
+| `continue_on_arrival` | A later announcement of the predecessor | More rounds since the predecessor |
+| `slowest_neighbor`, and `postpone` | Less delayed progress from colluders just before the tree | |
+
+`scenarios/anonymity/leaks-conversations.toml --pairs 1` has no finding in 1,184 conversations and questions.
+At commit f9efa8b2, `scenarios/leaks.toml --seed 7101 --pairs 1` has none in 1,575 channels. Neither has `scenarios/anonymity/leaks-mixed-desks.toml`, which adds download budgets,
+tree rates and a corrupt monitor. Searches of that size miss even the [known leaks](../docs/threat-model.md), so they rule out only large ones.

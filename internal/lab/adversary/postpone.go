@@ -22,6 +22,7 @@ import (
 type postponeMethod int
 
 const (
+	// methodIgnoreProbes answers no probe of a marked peer.
 	methodIgnoreProbes postponeMethod = 1 << iota
 	// methodWithholdHeights announces no new checkpoint.
 	methodWithholdHeights
@@ -29,8 +30,11 @@ const (
 	methodWithholdSettlements
 	// methodDenyHistory claims to hold no listed message.
 	methodDenyHistory
+	// methodSilenceLinks holds back all frames.
 	methodSilenceLinks
+	// methodBreakLinks closes the link.
 	methodBreakLinks
+	// methodDropFirstLayer drops as a first hop, whoever is marked.
 	methodDropFirstLayer
 	// methodCongest offers new messages of the colluder, which use up the neighbor's intake.
 	methodCongest

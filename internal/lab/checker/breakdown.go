@@ -9,8 +9,9 @@ import (
 	"treecast/internal/lab/scenario"
 )
 
-// LatencyGroup divides the time from submission to 99% of the peers for some broadcasts.
-// docs/simulator.md describes each field.
+// LatencyGroup divides the time from submission to 99% of the peers for the one-shot broadcasts, the channels or the
+// slowest 1%. Its three means are the times from the submission to the receipt, from there to the release, and from
+// there to 99%.
 type LatencyGroup struct {
 	Name                  string  `json:"name"`
 	Count                 int     `json:"count"`

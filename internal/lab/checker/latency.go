@@ -7,16 +7,25 @@ import (
 )
 
 // Service describes how the network served the submissions of a run, or of one phase.
-// docs/simulator.md describes each field.
 type Service struct {
-	RefusedShare       *float64 `json:"refused_share"`
-	AnswerP99S         *float64 `json:"answer_p99_s"`
-	SubmitTo99P50S     *float64 `json:"submit_to_99_p50_s"`
-	SubmitTo99P99S     *float64 `json:"submit_to_99_p99_s"`
-	SubmitTo99MaxS     *float64 `json:"submit_to_99_max_s"`
-	ReleaseTo99P50S    *float64 `json:"release_to_99_p50_s"`
-	ReleaseTo99P99S    *float64 `json:"release_to_99_p99_s"`
-	AcceptTo99MaxS     *float64 `json:"accept_to_99_max_s"`
+	// RefusedShare is the sum of Outcomes.Busy, ChannelExhausted and RefusedOther, divided by Submitted.
+	RefusedShare *float64 `json:"refused_share"`
+	// AnswerP99S is the time from submission to the final answer (accepted, failed or refused), over the submissions
+	// whose sender ran until then. One without an answer enters with the end of the run.
+	AnswerP99S *float64 `json:"answer_p99_s"`
+	// These are the times from submission to delivery at 99% of the peers that count. They cover every stored
+	// submission, accepted or not, whose sender ran until then or until its final answer. One that never got there
+	// enters with the end of the run.
+	SubmitTo99P50S *float64 `json:"submit_to_99_p50_s"`
+	SubmitTo99P99S *float64 `json:"submit_to_99_p99_s"`
+	SubmitTo99MaxS *float64 `json:"submit_to_99_max_s"`
+	// These are the part of that time which gossip and the log take. It starts at the first honest leaf's release in
+	// the simulator, and at the first delivery in the runner.
+	ReleaseTo99P50S *float64 `json:"release_to_99_p50_s"`
+	ReleaseTo99P99S *float64 `json:"release_to_99_p99_s"`
+	// AcceptTo99MaxS counts from acceptance instead. It is 0 if delivery always came first.
+	AcceptTo99MaxS *float64 `json:"accept_to_99_max_s"`
+	// These are the times from submission to acceptance.
 	SubmitToAcceptP50S *float64 `json:"submit_to_accept_p50_s"`
 	SubmitToAcceptP99S *float64 `json:"submit_to_accept_p99_s"`
 	SubmitToAcceptMaxS *float64 `json:"submit_to_accept_max_s"`
@@ -98,7 +107,9 @@ type Outcomes struct {
 	Failed           int `json:"failed"`
 	Pending          int `json:"pending"`
 	Unanswered       int `json:"unanswered"`
-	Skipped          int `json:"skipped"`
+	// Skipped counts the planned submissions that were not made, because the sender was down or a predecessor had no
+	// final answer.
+	Skipped int `json:"skipped"`
 }
 
 func (outcomes *Outcomes) add(record *broadcast) {

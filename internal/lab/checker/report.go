@@ -43,7 +43,9 @@ type Violation struct {
 	Message string `json:"message"`
 }
 
-// Report is the result of a run. docs/simulator.md describes each field.
+// Report is the result of a run. A value that was not measured is null. MarshalJSON adds the fields verdict and
+// headline_p99_s. The latter is submit_to_99_p99_s, but null unless no promise is broken, nothing is lost, at most
+// 1% is refused and P4 is shown to hold.
 type Report struct {
 	Scenario      string       `json:"scenario"`
 	Driver        string       `json:"driver"`
@@ -51,28 +53,48 @@ type Report struct {
 	Peers         int          `json:"peers"`
 	Fanout        shape.Fanout `json:"fanout"`
 	TreesPerRound uint32       `json:"trees_per_round"`
-	Violations    []Violation  `json:"violations"`
-	NotChecked    []Omission   `json:"not_checked"`
-	NotApplied    []string     `json:"not_applied"`
+	// Violations has one entry for each kind of violation, with its count and its first case.
+	Violations []Violation `json:"violations"`
+	// NotChecked has the reasons for which the run is inconclusive.
+	NotChecked []Omission `json:"not_checked"`
+	// NotApplied names the settings and faults that the driver ignored.
+	NotApplied []string `json:"not_applied"`
 
 	Outcomes
-	// ChannelsEndedEarly counts those whose client had to continue in a new one.
+	// ChannelsEndedEarly counts the channels that ended before max_channel_length, and whose client continued in a new
+	// one. Only an end that the client learned of by a refusal is in RefusedShare.
 	ChannelsEndedEarly int `json:"channels_ended_early,omitempty"`
 
-	Lost                int `json:"lost"`
-	Late                int `json:"late"`
-	Undecided           int `json:"undecided"`
-	BeyondBound         int `json:"beyond_bound"`
-	Erased              int `json:"erased"`
-	Duplicates          int `json:"duplicates"`
-	Corrupt             int `json:"corrupt"`
-	Reordered           int `json:"reordered"`
+	// Lost and Late count the accepted broadcasts that reached 99% of the peers that count never, or after more than 30
+	// s (P1).
+	Lost int `json:"lost"`
+	Late int `json:"late"`
+	// Undecided counts the accepted broadcasts below 99% whose 30 s had not passed at the drain limit.
+	Undecided int `json:"undecided"`
+	// BeyondBound counts those that missed the 30 s, and that an excess over the fault bound excuses.
+	BeyondBound int `json:"beyond_bound"`
+	// Erased counts those that no peer can restore, because lost disks and the adversary reached the fault bound. Every
+	// peer must show a gap for them.
+	Erased int `json:"erased"`
+	// Duplicates counts the repeated deliveries in one log (P2). An empty or rolled-back disk begins a new log.
+	Duplicates int `json:"duplicates"`
+	// Corrupt counts the cases in which a payload, ID, tag or sequence differs from the sender's (P2).
+	Corrupt int `json:"corrupt"`
+	// Reordered counts the deliveries that are out of order, skip a predecessor without a gap, or follow a gap that
+	// ruled them out (P3). A sender that lost its disk may reuse a sequence that it could not learn of.
+	Reordered int `json:"reordered"`
+	// RefusedButDelivered counts the refused submissions that a peer delivered (P5).
 	RefusedButDelivered int `json:"refused_but_delivered"`
-	NotCaughtUp         int `json:"not_caught_up"`
-	Deliveries          int `json:"deliveries"`
-	MissedDeliveries    int `json:"missed_deliveries"`
-	Gaps                int `json:"gaps"`
-	Skips               int `json:"skips,omitempty"`
+	// NotCaughtUp counts the cases in which a peer that has been back for 30 s has neither an accepted broadcast nor a
+	// gap that covers it (P1).
+	NotCaughtUp int `json:"not_caught_up"`
+	// Deliveries counts the broadcasts that honest peers' applications read.
+	Deliveries int `json:"deliveries"`
+	// MissedDeliveries counts the pairs of an accepted broadcast and a peer that counts for it but never delivered it.
+	MissedDeliveries int `json:"missed_deliveries"`
+	// Gaps counts the gaps that those applications read, and Skips the broadcasts that download budgets skipped.
+	Gaps  int `json:"gaps"`
+	Skips int `json:"skips,omitempty"`
 
 	Service
 	ByPhase       []PhaseReport  `json:"by_phase"`
@@ -80,14 +102,23 @@ type Report struct {
 	// WarningShares has the share of the honest nodes' sampled statuses that show each warning code.
 	WarningShares map[string]float64 `json:"warning_shares,omitempty"`
 
-	IngressRatio         *float64     `json:"ingress_ratio"`
-	UploadRatio          *float64     `json:"upload_ratio"`
-	RelayLoadMaxOverMean *float64     `json:"relay_load_max_over_mean"`
-	SenderCopiesMax      *int         `json:"sender_copies_max"`
-	Pools                []PoolSample `json:"pools,omitempty"`
-	CPUUsPerDelivery     *float64     `json:"cpu_us_per_delivery"`
-	PSSMaxMiB            *float64     `json:"pss_max_mib"`
+	// IngressRatio and UploadRatio are the honest peers' bytes, cover included, per payload byte that they delivered.
+	// All costs cover the measurement interval: the phases, delayed by one round and one tree, so that neither the wait
+	// for the first deliveries nor the drain counts.
+	IngressRatio *float64 `json:"ingress_ratio"`
+	UploadRatio  *float64 `json:"upload_ratio"`
+	// RelayLoadMaxOverMean is the cell count of the busiest honest relay divided by the mean.
+	RelayLoadMaxOverMean *float64 `json:"relay_load_max_over_mean"`
+	// SenderCopiesMax is the most cells that a sender uploaded for one attempt, which is a tree or a window.
+	SenderCopiesMax *int         `json:"sender_copies_max"`
+	Pools           []PoolSample `json:"pools,omitempty"`
+	// CPUUsPerDelivery is the honest nodes' user and system time per delivery. PSSMaxMiB is their largest proportional
+	// set size, sampled every 5 s. Only the runner measures these, on Linux.
+	CPUUsPerDelivery *float64 `json:"cpu_us_per_delivery"`
+	PSSMaxMiB        *float64 `json:"pss_max_mib"`
 
+	// These are the same CPU time, in percent of one core, and the same bytes per second. They are divided by the
+	// honest peers that are online at the start, so an idle run has them too.
 	CPUPercentPerNode   *float64 `json:"cpu_percent_per_node"`
 	IngressMbitSPerNode *float64 `json:"ingress_mbit_s_per_node"`
 	UploadMbitSPerNode  *float64 `json:"upload_mbit_s_per_node"`
@@ -99,6 +130,7 @@ type Report struct {
 	Anonymity
 	MaxChannelLength uint32 `json:"max_channel_length"`
 
+	// WallS is the real time that the run took.
 	WallS float64 `json:"wall_s"`
 	// SimulatedS includes the warm-up and the drain.
 	SimulatedS float64 `json:"simulated_s"`

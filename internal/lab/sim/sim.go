@@ -34,6 +34,8 @@ type Options struct {
 	Progress io.Writer
 	// WrapCore is called at each start of each peer, and returns the core to drive.
 	// Different peers run concurrently, in WrapCore and in their cores.
+	// A run stays deterministic only if the wrappers share state in AtBarrier. Adversary behaviors apply only through
+	// WrapCore.
 	WrapCore func(core node.Core, config node.Config) node.Core
 	// AtBarrier is called after each window, while no peer runs. All events before
 	// now have happened. It must not pass events to a core.

@@ -1,5 +1,6 @@
 // Package estimator guesses the sender of every message from the colluders'
-// observations alone. docs/adversary.md describes each estimator.
+// observations alone. The table definitions lists the estimators, and evidenceKind describes
+// their evidence. docs/adversary.md is the introduction.
 //
 // Each round is traced from the leaves to the senders (graph.go, leaves.go,
 // trace.go, attempt.go). Traces and side channels then become log-likelihood

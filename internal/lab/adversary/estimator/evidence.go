@@ -32,38 +32,79 @@ type scores []float32
 // evidenceKind is one source of scores.
 type evidenceKind int
 
+// Each comment says which peers the kind favors.
 const (
+	// The peer that announced the message first.
 	evidenceFirstAnnouncer evidenceKind = iota
+	// The sender at the top of an unbroken chain of colluders from a leaf to the first layer.
 	evidencePath
+	// The sender of a root copy that has a colluder in every layer. The relays of one layer share the ciphertext.
 	evidenceSharedLayer
+	// Those to which the first attempt leads when it is propagated backward through honest batches and groups of
+	// parents. The trace starts at colluding leaves, and at honest members of the leaf pool that announce right after
+	// the release.
 	evidenceFirstAttempt
+	// The same for all attempts.
 	evidenceAllAttempts
+	// Those whose copies colluders did not drop in the rounds in which the message came through.
 	evidenceDrops
+	// Those that were running in those rounds.
 	evidenceUptime
+	// Those that lacked the message at the deadline before a retry, and had it when no retry followed.
 	evidenceRetryDeadline
+	// Those that received the message in the round of its last attempt.
 	evidenceLastAttempt
+	// Those that received a message in the round before its successor was sent.
 	evidenceContinuation
+	// Those that stop at the time of acceptance, or start just before an attempt.
 	evidenceCrash
+	// Those that never requested the message from a colluder.
 	evidenceRequests
+	// Those whose copies colluding first hops dropped while the message was overdue: behind its channel's timer, or at
+	// the start of its burst. It makes late_copies the strongest estimator against first-hop drops.
 	evidenceMissedAttempts
+	// Those that had the bitmap under which the leaves and their parents could be drawn.
 	evidenceSplits
+	// Those whose marks under the behavior postpone explain the intervals between a channel's broadcasts.
 	evidencePostponements
+	// Those whose dropped cells explain the number of root copies that arrived. Trees with over 32 leaves give it only
+	// the colluding leaves.
 	evidenceCopyCounts
+	// Those that were not running from the end of the message's signed hour until shortly before its release.
 	evidenceSignedHour
+	// Those whose dropped rounds in a window explain its arrival, and the count and the rounds of its copies where
+	// colluders can link those to the release.
 	evidenceWindows
+	// Those whose trees continued behind a chain of colluders that reaches a thinned layer.
 	evidenceCoverEnds
+	// Those whose trees were dropped in the windows that must have failed, if a broadcast is whole retry periods behind
+	// its timer.
 	evidenceFailedWindows
+	// Those that were down when the channel skipped a tick of its timer. It makes missed_tick the strongest estimator
+	// against slow channels on a timer.
 	evidenceMissedTicks
+	// As evidenceAllAttempts, without the weak traces.
 	evidenceStrongTraces
+	// Those that may have emitted a delayed cell that merges in the last round of one of the channel's windows, weighed
+	// against that round's cover windows.
 	evidenceDelayedCopies
+	// As evidenceFailedWindows, for a channel whose broadcasts each follow an acceptance.
 	evidenceChainedFailures
+	// Those whose outages explain an unusually long interval of a channel, and the round in which it resumed.
 	evidenceSilence
+	// Those that stopped soon after the last broadcast of a channel that is not full.
 	evidenceSilentEnd
+	// The peer whose downtime and dropped trees coincide with the fewest single tips. It is the same for every message.
 	evidenceBusiest
+	// Those whose dropped trees explain a single tip whose later retries are windows.
 	evidenceMixedRetries
+	// Those whose marks ended when a delayed channel resumed.
 	evidenceMarkEnds
+	// Those whose trees were dropped in just those rounds of a single tip's bursts in which no colluding leaf saw it.
 	evidenceArrivalPattern
+	// As evidenceArrivalPattern or evidenceWindows, summed over a series of single tips (series.go).
 	evidenceLinkedTips
+	// Those whose public tree rate suffices for the cells of a channel that were released in one round.
 	evidenceTreeRate
 	evidenceKindCount
 )

@@ -36,7 +36,8 @@ type Truth struct {
 	Tag      string       `json:"tag"`
 	Sequence uint32       `json:"sequence"`
 	Sender   roster.Index `json:"sender"`
-	// BurstCount is 0 if it was not measured.
+	// BurstCount is 0 if it was not measured. For real processes, it is 2 if the broadcast arrived late enough for a
+	// second burst, and otherwise 0.
 	BurstCount int `json:"bursts"`
 }
 

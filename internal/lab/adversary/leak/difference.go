@@ -9,6 +9,9 @@ import (
 
 // Difference says how one kind of observation differs between two runs. An observation is
 // the number and the sum of that kind's values for one peer in one round.
+// Cover is built with the same randomness as a message, so without loss or jitter the number and the times of cells
+// and probes stay equal. Gossip differs at every peer, because other leaves release the message. Such divergence is
+// no leak.
 type Difference struct {
 	Kind string `json:"kind"`
 	// Candidates covers the two senders, and Others the remaining honest peers.

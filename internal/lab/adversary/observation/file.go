@@ -12,7 +12,8 @@ import (
 // formatVersion is the version of the export format.
 const formatVersion = 1
 
-// line is one line of an observation file. Exactly one field is set.
+// line is one line of an observation file. Exactly one field is set, which is Header in the first line. Peers are
+// roster indexes, and an empty list may be null.
 type line struct {
 	Header  *header  `json:"header,omitempty"`
 	Round   *Round   `json:"round,omitempty"`
@@ -25,8 +26,9 @@ type header struct {
 	PeerCount  int               `json:"peers"`
 	Parameters roster.Parameters `json:"parameters"`
 	Colluders  PeerSet           `json:"colluders"`
-	Operator   []byte            `json:"operator"`
-	Roster     []byte            `json:"roster"`
+	// Operator is the operator's public key, and Roster the encoding of the first roster. JSON has both in base64.
+	Operator []byte `json:"operator"`
+	Roster   []byte `json:"roster"`
 }
 
 // pools is the public schedule of a round, for readers that cannot compute it.

@@ -1,5 +1,7 @@
 // Package observation records what colluders see, and reads and writes it in the
-// export format of docs/adversary.md. It knows nothing else about a run.
+// export format of file.go. It knows nothing else about a run.
+//
+// A log takes 32 bytes per cell, 24 to 48 per child, and 4 per message and peer.
 package observation
 
 import (
@@ -38,13 +40,14 @@ func (log *Log) GetRoster(round uint64) *roster.Roster {
 	return log.Roster
 }
 
-// Digest is the first 64 bits of a ciphertext or of a message ID.
+// Digest is the first 64 bits of a ciphertext or of a message ID. An export has it as a decimal string.
 type Digest uint64
 
 func getDigest(data []byte) Digest { return Digest(binary.BigEndian.Uint64(data)) }
 
 // Round is what colluders saw of one round.
 type Round struct {
+	// Number is network time divided by round_ms.
 	Number uint64 `json:"number"`
 	Cells  []Cell `json:"cells"`
 	Hops   []Hop  `json:"hops"`
@@ -71,7 +74,7 @@ type Marker interface {
 	SetMarkRecorder(record func(round uint64, mark Mark))
 }
 
-// Cell is a cell that a colluder received and peeled.
+// Cell is a cell that the colluder Relay received and peeled.
 type Cell struct {
 	// Input is the body as received, and Output the body after peeling. At a leaf,
 	// Output is the message's Digest. It is 0 for cover that ends here.
