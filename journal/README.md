@@ -89,6 +89,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Warnings without a metric, and a slow `revoke`](operator-warnings.md)
 - [Small packets, source addresses and diagnosis](paths-and-diagnosis.md)
 - [Queries, watches and pins](queries-watches-and-pins.md)
+- [The releases before checkpoints](earlier-releases.md)
 - [Replies, corrections and retractions](replies-and-amendments.md)
 - [Restoring the operator's backup](restoring-a-backup.md)
 - [Roster updates](roster-updates.md)

@@ -26,3 +26,5 @@ when the sender reported them. It now requires the desk's presence since the cha
 **What the scenario found.** With 1,000 peers, 306 deliveries or skips were late by that first check. Those that the second check kept were tips of channels that continued across a desk's absence. Each predecessor
 had its own 20 s from the arrival of its checkpoint, and now has its successor's deadline. 24 stayed late, by up to 12 s, because older checkpoints got a third of what the *reserve* leaves: 11 kB/s.
 With half of what the fixed traffic really leaves, none is late.
+
+**Resulting limits.** A new tip is skipped 15 to 20 s after its listing. While the directories are down, no listing gives the sizes, so the node takes as many tips as fit, in order and up to 2,048 behind the newest.

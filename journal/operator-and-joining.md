@@ -73,3 +73,6 @@ which is why the alarm uses an average. No canary failed. Relays that drop were 
 | 0 | 0.00 | Off |
 | 4, or 10% | 0.08 after 150 s | Off |
 | 13, or 32.5% | 0.31 after 170 s | On after about 2 minutes |
+
+**The registry with checkpoints.** With 50,000 desks on two cores, an import took 3.2 to 4.4 s, a join 118 to 138 ms, each command's check of the registry 1.3 to 1.4 s,
+and a roster 2.1 to 2.3 s (`go test ./internal/admin/operator -run none -bench LargeNetwork -count 3`).

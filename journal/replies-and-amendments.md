@@ -3,7 +3,7 @@
 ## The problem
 
 An editor could not ask a tip's sender anything. Search showed an accusation without its later correction, and a full channel refused the message that
-withdrew it. The message format, the chain and gossip were to stay as they are. [The manual](../docs/replies.md) has the result. The options below were
+withdrew it. The message format, the chain and gossip were to stay as they are. [The manual](../docs/tips.md#replies-and-corrections) has the result. The options below were
 compared by reasoning. Only the chosen ones were built.
 
 ## Telling a frame from a tip
@@ -60,3 +60,6 @@ These passed every filter, so one `retract` with a new secret reached every webh
 - A repeat after a rollback was taken to be the same message. A frame is not, so a question or correction got a second ID, and a published tip `secret_in_use`. These
   now get `outcome_unknown`. The repeat of a delivered ordinary tip could even be "cancelled".
 - A tip's signatures do not prove that its sender has the reply key. A member could copy another tip's, whose sender then got its signed questions. A question is now bound to the author key.
+
+**The scan at a start.** On one Xeon core, it takes 0.8 µs per ordinary tip in the page cache, and 12 to 13 µs per frame whose signature check is cached
+(`go test ./internal/host/conversation -bench Index -cpu 1`). An amendment without a tip costs each node up to two signature checks.

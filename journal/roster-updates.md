@@ -77,3 +77,9 @@ Handshakes, batches and downloads all refer to rosters. Instead of counting thos
 ## Not measured
 
 Updates that change many entries, and the whole-roster fallback, under load. The largest tested download has three chunks.
+
+## Rules that later bugs added
+
+A node refuses a roster that has a bad signature, no higher serial, fewer entries or another fixed parameter, and one from a recovery that started from an older roster than its own.
+It logs the reason, and counts it in `rosters_refused`. If only the number of entries differs, it reopens with the join service's roster. A stale node asks that service too.
+If network time steps back to well before a roster's activation, the node returns to the preceding roster after about 2 minutes. A new signing key's first roster names that serial in the extension 0x0101.

@@ -51,3 +51,5 @@ The receive time adds 37 bytes to an event. Encoding one of 4,096 bytes takes 30
 
 A page that saves the sent text in local storage, a node without the `Host` check, a list without a bound, and a response
 with a renamed member.
+
+`go test ./test -run InboxScreenshot -screenshot ../docs/inbox.png` writes the manual's screenshot. Like the other tests of the page, it needs Chromium or Chrome.

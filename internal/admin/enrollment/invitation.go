@@ -1,6 +1,21 @@
 // Package enrollment is the protocol between a joining desk and the operator's
 // join service: invitations, pinned TLS, requests, and the test of a relay's
-// address. docs/joining.md specifies it.
+// address.
+//
+// A desk's secret keys never leave it. No roster lists a desk before its node has checked in,
+// because an absent relay would count against the fault bound.
+//
+// An invitation is invitationPrefix and then, in unpadded URL-safe base64, an invitationHeader, the
+// service's HOST:PORT and a CRC-32 of both. The operator keeps only the SHA-256 of its Secret.
+//
+// The service takes JSON in POST requests over mutual TLS 1.3, between the signing key and the desk's
+// identity key. A desk sends nothing unless the operator key has signed the delegation in the service's
+// certificate and MinSerial permits it. Each end refuses another wire version.
+//
+// The relay test uses only the address from which the request came, so a desk cannot point it at
+// another host. That address must have the operator's IP version, belong to no other relay, and be
+// public unless the operator's is private. The desk uploads two blocks by TCP, and echoes a datagram
+// of the largest size. Its upload_mbit_s becomes 80% of the measured rate, between 20 and 100.
 package enrollment
 
 import (

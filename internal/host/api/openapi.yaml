@@ -162,7 +162,7 @@ paths:
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Takes priority over after.}
       responses:
         "200":
-          description: One event per entry. Its id is the cursor, and its data is the Entry as JSON. An event without data has the cursor after entries that a filter has omitted. A node that cannot serve its log for now ends the stream after a comment.
+          description: One event per entry. Its id is the cursor, and its data is the Entry as JSON. An event without data has the cursor after entries that a filter has omitted. An idle stream has a comment every 15 s. A node that cannot serve its log for now ends the stream after a comment.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/messages/search:
@@ -373,7 +373,7 @@ paths:
       summary: Get Prometheus metrics
       responses:
         "200":
-          description: The Prometheus text format.
+          description: "The Prometheus text format, with each counter of the status as treecast_NAME_total. No treecast_ metric records a submission or a request."
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
@@ -408,7 +408,9 @@ components:
       description: A refusal or failure. After unavailable, outcome_unknown or broadcast_failed, a submission may or may not be delivered.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Busy:
-      description: Nothing is stored. The request may succeed later.
+      description: >-
+        Nothing is stored. The request may succeed later. A node that has just started first waits up to 20 s to become
+        ready, unless the submission has a secret or is a question.
       headers:
         Retry-After: {required: true, schema: {type: integer, minimum: 1}, description: Seconds.}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -451,6 +453,11 @@ components:
                  channel_exists, channel_changed, submission_expired, outcome_unknown, unknown_cursor, payload_too_large,
                  busy, broadcast_failed, storage_failed, unavailable, budget_exhausted, secret_in_use, tip_retracted,
                  not_cancellable, broadcast_cancelled]
+          description: >-
+            By status. 400: invalid_request, also for an idempotency key of another broadcast. 401: unauthorized.
+            403: forbidden, if Host is not loopback or another web page asks; missing_scope; revoked, if the operator has shut
+            the desk out. 404: not_found. 405: method_not_allowed. 410: outcome_unknown, unknown_cursor. 413: payload_too_large.
+            429: busy. 500: broadcast_failed, storage_failed. 503: unavailable. 409: all others.
         message: {type: string}
     Receipt:
       type: object
@@ -517,7 +524,7 @@ components:
         id: {$ref: "#/components/schemas/Digest"}
         tag: {$ref: "#/components/schemas/Digest"}
         sequence: {type: integer, minimum: 1}
-        last: {type: boolean, description: "Present if this message ends its channel, at the length limit or by the sender's choice."}
+        last: {type: boolean, description: "Present if this message ends its channel, at the length limit or by the sender's choice. A channel can also end without one."}
         received_at: {type: string, format: date-time, description: When this node delivered the message.}
         payload: {type: string, format: byte, description: Untrusted. Any member can send any bytes.}
         accepts_replies: {type: boolean, description: Present in a tip that was sent with a secret.}
@@ -562,23 +569,23 @@ components:
             additionalProperties: false
             required: [code, message]
             properties: {code: {type: string}, message: {type: string}}
-        index: {type: integer}
+        index: {type: integer, description: The desk's position in the roster.}
         relay: {type: boolean}
         member_count: {type: integer}
-        roster_serial: {type: integer}
-        network_time: {type: string, format: date-time}
-        clock_offset_s: {type: number}
+        roster_serial: {type: integer, description: That of the roster in force.}
+        network_time: {type: string, format: date-time, description: The time that the nodes agree on.}
+        clock_offset_s: {type: number, description: Network time minus the host's.}
         outbound_link_count: {type: integer}
         inbound_link_count: {type: integer}
-        reachable_share: {type: number}
-        has_availability_bitmap: {type: boolean}
-        excluded_share: {type: number}
-        is_left_out: {type: boolean}
-        tree_rate: {type: integer}
-        hop_success: {type: number}
-        burst_size: {type: integer}
-        broadcast_rate: {type: number}
-        admission_probability: {type: number}
+        reachable_share: {type: number, description: The share of recent probes that relays answered.}
+        has_availability_bitmap: {type: boolean, description: Whether the monitor's list of available relays is fresh.}
+        excluded_share: {type: number, description: The share of relays that are excluded for dropping cells.}
+        is_left_out: {type: boolean, description: Whether senders avoid this relay.}
+        tree_rate: {type: integer, description: The operator's factor for this desk's trees per round.}
+        hop_success: {type: number, description: The share of cells that survive a hop.}
+        burst_size: {type: integer, description: The attempts per burst.}
+        broadcast_rate: {type: number, description: The network's broadcasts per second.}
+        admission_probability: {type: number, description: The share of submissions that are admitted.}
         pending_count: {type: integer, description: Always 0 for a named token.}
         scopes: {$ref: "#/components/schemas/Scopes"}
         chain:
@@ -601,4 +608,4 @@ components:
         history_cursor: {type: string, description: "The last entry that reorder_until lists after an earlier one, if any."}
         end_cursor: {type: string, description: The cursor after which only future deliveries follow.}
         idempotency_stamp: {type: string, description: The opaque value of the Idempotency-Stamp header for a submission that starts now.}
-        counters: {type: object, additionalProperties: {type: integer}}
+        counters: {type: object, additionalProperties: {type: integer}, description: Event counts since the start.}

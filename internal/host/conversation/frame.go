@@ -1,4 +1,4 @@
-// Package conversation adds replies, answers, corrections and retractions to tips (docs/replies.md).
+// Package conversation adds replies, answers, corrections and retractions to tips (docs/tips.md).
 //
 // Each is a frame in the payload of an ordinary message:
 //
@@ -6,6 +6,12 @@
 //
 // Both signatures cover all that precedes the first, and the message's public key and sequence. A node signs
 // with a channel's key only for a Draft, so no ordinary submission is a frame, whatever its bytes.
+//
+// Integers are big-endian, signatures are Ed25519, and all keys derive from the Secret by HKDF-SHA256.
+// The content of a question or an answer is a plaintext under HPKE (X25519, HKDF-SHA256, ChaCha20-Poly1305).
+// A tip's masked account gives the secret's holder a key that also derives from the channel's key, and
+// the nth answer or amendment carries that key's nth marker. A channel pays for its tips' shared budget
+// at its first secret, and an unlimited channel has no budget.
 package conversation
 
 import (

@@ -3,6 +3,12 @@
 //
 // A new key is pending: it is in the file key_file + ".pending" until a roster that
 // lists it is in force, and then replaces key_file.
+//
+// Until then, a new node warns "joining" and answers busy, and one with an earlier key warns
+// "key_pending" and works as usual. A further join keeps the pending key as key_file +
+// ".superseded-ID", because a roster may list it already. The operator's node may be the only
+// holder of the roster with its new key, so it alternates with the key in key_file + ".previous"
+// until most relays accept the new one.
 package desk
 
 import (

@@ -1,5 +1,7 @@
 // Package envelope carries the web inbox's requests and responses, encrypted under its session
 // token. A page cannot pin a TLS key, and its browser can reuse a connection to a program that had the node's port earlier.
+//
+// The page never sends that token. Both directions use AES-256-GCM under a key derived from it.
 package envelope
 
 import (
