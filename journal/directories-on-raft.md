@@ -49,3 +49,9 @@ The delay costs 0.1 s in the small network. We kept it for its gain where gossip
 ## Checks of the tests
 
 We removed nine safety checks, one at a time. The tests missed three: the age of a snapshot, the conditions of compaction, and signing below the head. Each has a test now, which fails without it.
+
+## Time to replication
+
+`go test -v -bench . ./internal/core/directory` measures the directories in simulated time, with round trips of 30 to
+160 ms, syncs of 10 ms, gossip of 300 ms and 70% of 1,000 relays confirming. A tip is declared replicated about 1.1 s
+after it arrives, or 1.4 s under load.
