@@ -151,6 +151,7 @@ func (reader *directDatagramReader) readDatagrams() (datagramRead, bool) {
 func (*directDatagramReader) close() {}
 
 // datagramWriter writes to a UDP socket without blocking.
+// It sends a packet's datagrams in one system call, so a queue on this host, such as netem, may drop them together.
 type datagramWriter struct {
 	socket descriptor
 	isIPv4 bool
