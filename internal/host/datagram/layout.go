@@ -7,6 +7,7 @@
 //
 // The first part is clear text and the second is encrypted. The packet ID is
 // random, and together with the fragment index it is the ChaCha20-Poly1305 nonce.
+// The command "go test -run '^$' -bench Cell" measures the encryption.
 package datagram
 
 import "treecast/internal/format/wire"

@@ -2,6 +2,7 @@
 // its key index, the checkpoints, the outbox and a directory's database.
 // docs/disk-format.md describes the files and what
 // survives which failure.
+// The command "go test -run '^$' -bench . -entries 1000000" measures reads and appends.
 package store
 
 import (
