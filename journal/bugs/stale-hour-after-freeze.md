@@ -4,10 +4,14 @@ A random fault schedule found it, and the protocol's description listed it as a 
 
 **Cause.** A virtual machine can resume with both clocks stopped. The node's proof of network time then looks recent for another 2 s.
 
-**Fix.** From 1,000 members on, the daemon passes an anonymous submission to the core only after most of a later batch of probes has confirmed the time. After 4 s without
-that, it answers busy. It waits for the regular batch, because an extra one would show the submission. Smaller networks and feeds hide no sender, and do not wait.
+**First fix.** From 1,000 members on, the daemon passed an anonymous submission to the core only after most of a later batch of probes had confirmed the time.
+It waited for the regular batch, because an extra one would show the submission. The simulator did not model that wait. On real machines with round trips of 80 ms,
+a receipt took 0.43 s at the median and 1.1 s at p99, which every tip's latency included.
 
-**Tests.** `TestSubmissionIsSignedOnlyAfterLaterProbesHaveConfirmedTheTime` and `TestNoBatchConfirmsTheTimeAfterAFreezeOfBothClocks`. No run of real processes
-had the trigger, since that takes stopping the machine's clocks.
+**Present fix.** [Renewal](../signed-hour.md) came later, and made the wait unnecessary, so it is gone. A node with an old time builds trees for old rounds, whose cells the first honest relay drops.
+Once the node has the right time, the tip's hour has passed, so it is deferred and renewed like a tip that was submitted just before the freeze.
 
-**Cost.** Such a submission waits for 250 ms on average, plus one round trip. The simulator does not model that wait.
+**Cost.** That applies to a tip from the first 2 s after such a freeze. It is deferred instead of being refused as busy, and it is reported as failed if the freeze was longer than the renewal span of 32 hours.
+Aligning the probes with the rounds would have kept the wait and saved only about 0.13 s, by calculation.
+
+**Test.** `TestTipSubmittedRightAfterAFreezeOfBothClocksSpreadsOnlyRenewed`.
