@@ -10,8 +10,9 @@ a receipt took 0.43 s at the median and 1.1 s at p99, which every tip's latency 
 
 **Present fix.** [Renewal](../signed-hour.md) came later, and made the wait unnecessary, so it is gone. A node with an old time builds trees for old rounds, whose cells the first honest relay drops.
 Once the node has the right time, the tip's hour has passed, so it is deferred and renewed like a tip that was submitted just before the freeze.
+After 60 hours, that alone made the tip fail, because it counted as sent. A node whose probes are answered only with another time therefore counts as cut off, and its cells as unsent.
 
-**Cost.** That applies to a tip from the first 2 s after such a freeze. It is deferred instead of being refused as busy, and it is reported as failed if the freeze was longer than the renewal span of 32 hours.
+**Cost.** That applies to a tip from the first 2 s after such a freeze. It is deferred instead of being refused as busy.
 Aligning the probes with the rounds would have kept the wait and saved only about 0.13 s, by calculation.
 
-**Test.** `TestTipSubmittedRightAfterAFreezeOfBothClocksSpreadsOnlyRenewed`.
+**Test.** `TestTipSubmittedRightAfterAFreezeOfBothClocksSpreadsOnlyRenewed`, which fails without either rule.

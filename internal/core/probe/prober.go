@@ -200,7 +200,7 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		}
 		answered := open.unanswered[index]
 		open.unanswered = slices.Delete(open.unanswered, index, index+1)
-		if open.countAnswer(answered, isSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network)); answered.isSurveyed {
+		if open.countAnswer(answered, IsSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network)); answered.isSurveyed {
 			prober.Clock.AddSample(sentAt, now, reply.Time)
 			prober.RecordFloodReport(reply.Flood)
 			prober.recordRoundTrip(now.Sub(sentAt))
@@ -248,11 +248,12 @@ func (prober *Prober) updateClock(now clock.Local) {
 		prober.Clock.OwnShare = 1 / float64(prober.Roster.RelayCount())
 	}
 	prober.Clock.Update(prober.HasMajority(), prober.reachableShare)
-	if !isSameTime(previous, prober.Clock.GetInstant(now).Network) {
+	if !IsSameTime(previous, prober.Clock.GetInstant(now).Network) {
 		prober.proof = majorityProof{}
 	}
 }
 
-func isSameTime(a, b clock.Network) bool {
+// IsSameTime reports whether a and b differ by at most maxTimeDifference.
+func IsSameTime(a, b clock.Network) bool {
 	return a >= b.Add(-maxTimeDifference) && a <= b.Add(maxTimeDifference)
 }
