@@ -43,4 +43,32 @@ A run that can meet 6 s probably needs 6,000 members or more, and fewer readers 
 
 **Question.** Are cells late because they queue in a host's tunnel or because its nodes wait for a core, and at how many members per host does that stop at 200 tips/s? Loopback has no such queue.
 1,000 members are the fewest with the default tree. They run on 27 hosts of different sizes, with 25 or 50 members each, so that one run compares five densities.
-A side process on each host measures its own wake-up delay, and the one-way delays to and from an idle host. A second run on 10 hosts does the same without delay and with an MTU of 60,000.
+A side process on each host measures its own wake-up delay, and the one-way delays to and from an idle host. A second run on 9 hosts does the same without delay and with an MTU of 60,000.
+
+Both runs had 200 tips/s for 30 s at commit 9925a08c, and no violation. Delays are the p99 above the minimum.
+
+| MTU | Cores | Members | Hosts | CPU in use | Taken by the hypervisor | Wake-up delay | Added one-way delay | Cells that missed their slot before leaving |
+|---|---|---|---|---|---|---|---|---|
+| 1,500 | 6 | 25 | 4 | 46 to 59% | 6 to 21% | 2 to 3 ms | 4 to 8 ms | 0 |
+| 1,500 | 4 | 25 | 7 | 58 to 79% | 0 to 27% | 4 to 14 ms | 4 to 26 ms | 0 |
+| 1,500 | 3 | 25 | 3 | 77 to 91% | 4 to 12% | 14 to 38 ms | 10 to 23 ms | 0 to 4% |
+| 1,500 | 8 | 50 | 10 | 46 to 73% | 2 to 25% | 1 to 7 ms | 6 to 33 ms | 0 |
+| 1,500 | 6 | 50 | 3 | 58 to 73% | 1 to 17% | 3 to 12 ms | 6 to 18 ms | 0 |
+| 60,000 | 8 | 100 | 5 | 47 to 80% | 1 to 27% | 10 to 26 ms | 2 to 39 ms | 0 to 0.4% |
+| 60,000 | 8 | 125 | 4 | 58 to 92% | 1 to 18% | 16 to 41 ms | 4 to 38 ms | 0 to 10% |
+
+**My guess about the tunnel was mostly wrong.** It adds under 40 ms, and a host loses cells once it is about 90% busy. Hop success was 0.996 in the first run, and 0.975 in the second, where one host was that busy.
+So a host carries about 100 members at 200/s. 50,000 members would be 200 on each of the 250 hosts that are available, and 180 missed 10 s at 100/s above, so that run is not made.
+
+The runs also showed that a receipt took 0.45 s, against 0.02 s in the simulator. That was a [wait for probes](bugs/stale-hour-after-freeze.md), which is now removed.
+
+## The full rate in a network that is large enough
+
+**Question.** Does a network whose desks stay within their tree limits reach a p99 of 6 s over those paths, and do the directories keep up? One machine runs 1,000 processes.
+A Poisson model in which 4% of the trees fail gives these shares of tips that need a retry or a window, in the steady state at 200/s from uniform senders.
+
+| Members | 2,000 | 4,000 | 6,000 | 8,000 | 10,000 | 20,000 |
+|---|---|---|---|---|---|---|
+| Slow tips | 34% | 6.6% | 1.8% | 1.0% | 0.4% | 0.1% |
+
+So 8,000 members are the fewest that can meet the target, and they need 160 hosts.
