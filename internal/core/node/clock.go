@@ -31,14 +31,11 @@ func (node *Node) selectInboxTime() {
 	node.inbox.UsesChainTime = node.now.Local.Sub(node.timeAwaitedSince) >= networkTimeTimeout
 }
 
-// enforceEarliestTime keeps network time from settling before a roster whose activation the chain has passed, because
-// nodes erase the earlier ones. Neither the operator's clock nor the directories' can raise the time alone.
+// enforceEarliestTime applies the bound of getEarliestTime to rosters and heads that arrive after the start, so that the nodes
+// that had them first do not keep another time. Neither the operator's clock nor the directories' can raise the time alone.
 func (node *Node) enforceEarliestTime(now clock.Local) {
-	earliest := node.rosters.GetNewest().GetActivation()
-	if earliest > node.inbox.Chain.Head().Time {
-		earliest = node.roster.GetActivation()
-	}
-	if earliest <= node.inbox.Chain.Head().Time && earliest.Sub(node.clock.GetInstant(now).Network) > maxReactivationWait {
+	earliest := min(node.rosters.GetNewest().GetActivation(), node.inbox.Chain.Head().Time)
+	if earliest.Sub(node.clock.GetInstant(now).Network) > maxReactivationWait {
 		node.prober.RaiseTime(now, earliest)
 	}
 }
