@@ -29,9 +29,9 @@ const (
 	// maxDoubtfulHeadCount does so for one that may reach no directory: other nodes can know its
 	// token as spent, or take a restored one for listed.
 	maxDoubtfulHeadCount = 2 * chain.OrphanLifetime
-	// maxRenewedHeadCount does so for one whose original may be listed in this node's gap. It outlasts
-	// the 2 minutes for which such a sender awaits a verdict, and so causes no repeat.
-	maxRenewedHeadCount = 2 * maxDoubtfulHeadCount
+	// maxUnjudgedHeadCount does so for one whose verdict this node may have missed (mayHaveMissedVerdict). It
+	// outlasts the 2 minutes for which a sender awaits a verdict after a gap or a loss, and so causes no repeat.
+	maxUnjudgedHeadCount = 2 * maxDoubtfulHeadCount
 	// refusalLifetime is how long the offers of a dropped message are ignored. It outlasts those that
 	// were in flight, and ends before the sender's repeat.
 	refusalLifetime = 5 * time.Second
@@ -296,6 +296,12 @@ func (inbox *Inbox) applyVerdictsToPool(head *chain.Checkpoint) {
 	}
 }
 
+// mayHaveMissedVerdict reports whether the neighbors may be done with entry, and so pass it to no directory. The original of a renewed
+// message may be listed in a gap, an undelivered one set aside at a skipped height, and any other listed in a loss.
+func (inbox *Inbox) mayHaveMissedVerdict(entry *Entry) bool {
+	return entry.isRenewed || !entry.isDelivered || entry.Fingerprint.Hour < getHourAfter(inbox.GetLoss().Head.ReplicatedTime)
+}
+
 // sweepPool drops the entries whose stay has ended, and returns the first log position that the others need.
 func (inbox *Inbox) sweepPool() Position {
 	p, keptFrom := &inbox.pool, inbox.Log.End()
@@ -306,7 +312,7 @@ func (inbox *Inbox) sweepPool() Position {
 		case !entry.IsPooled():
 		case hour < firstOpenHour, hour < barHour && age > belowBarLifetime, p.headCount-entry.addedHeadCount > maxPooledHeadCount,
 			(entry.Token != 0 || entry.isRestored) && p.headCount-entry.addedHeadCount > maxDoubtfulHeadCount,
-			entry.isRenewed && p.headCount-entry.addedHeadCount > maxRenewedHeadCount:
+			p.headCount-entry.addedHeadCount > maxUnjudgedHeadCount && inbox.mayHaveMissedVerdict(entry):
 			inbox.dropPooled(entry)
 		case entry.isDelivered:
 			keptFrom = min(keptFrom, entry.position)

@@ -87,3 +87,16 @@ func TestRenewalOfAMessageInAGapLeavesThePool(t *testing.T) {
 		t.Errorf("%d messages are pooled; expected 0", d.CountPooled())
 	}
 }
+
+// The neighbors have dropped it, and a link does not repeat an offer.
+func TestOrphanThatASkippedHeightHasSetAsideLeavesThePool(t *testing.T) {
+	d := newDesk(t)
+	orphan, single := d.newChannel().SignMany(hour, 2)[1], d.newChannel().Sign(hour, "omitted by the directories")
+	d.add(orphan, single)
+	for range 4*chain.OrphanLifetime + 1 {
+		d.list()
+	}
+	if d.run(2 * time.Second); d.IsPooled(orphan.ID()) || !d.IsPooled(single.ID()) {
+		t.Errorf("the orphan is pooled: %t, and the delivered message: %t; expected false and true", d.IsPooled(orphan.ID()), d.IsPooled(single.ID()))
+	}
+}

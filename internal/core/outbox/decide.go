@@ -106,10 +106,11 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 }
 
 // isVerdictOverdueAfterGap reports whether running directories have ignored a pooled message whose listing may lie in
-// this node's gap. Only nodes with the same gap pool a listed message, so it would never get a verdict.
+// this node's gap or in a loss. Nodes that have delivered a listed message do not pool it again, so it would never get a verdict.
 func (outbox *Outbox) isVerdictOverdueAfterGap(now clock.Local, pending, predecessor *entry) bool {
 	followed := outbox.Inbox.Chain
-	if pending.phase != phaseReturned || pending.Search.Result != SearchGapBeforeSending || predecessor != nil || !outbox.conditions.isReady() ||
+	mayBeListed := pending.Search.Result == SearchGapBeforeSending || pending.Search.Result != SearchListed && outbox.mayBeLost(pending)
+	if pending.phase != phaseReturned || !mayBeListed || predecessor != nil || !outbox.conditions.isReady() ||
 		!followed.IsFresh(now) || followed.Head().Import.IsOpen || !outbox.isScanned(pending.Search.Position) {
 		pending.verdictDueAt = 0
 		return false

@@ -99,10 +99,8 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && (pending.wasPredecessorFinal || pending.repeatCount >= maxRepeatCount) &&
 		head.Height > cmp.Or(pending.orphanedHeight, rejected.height)+chain.OrphanLifetime
 	isExhausted := pending.phase == phaseDropped && pending.repeatCount >= maxRepeatCount && predecessor == nil && rejected.reason == 0
-	// All nodes may have removed a message whose listing an epoch has voided below the floor.
-	mayBeLost := outbox.Inbox.GetLoss().Head.ReplicatedTime > pending.SubmittedAt
 	switch {
-	case result == SearchGapAfterSending, result == SearchGapBeforeSending && (pending.recoveredSeriesCount >= gapSeriesCount || isExhausted), isExhausted && mayBeLost:
+	case result == SearchGapAfterSending, result == SearchGapBeforeSending && (pending.recoveredSeriesCount >= gapSeriesCount || isExhausted), isExhausted && outbox.mayBeLost(pending):
 		outbox.failInGap(pending)
 	case rejected.reason == chain.ReasonSequenceTaken:
 		outbox.handleFork(pending.Receipt.Tag, pending.Receipt.Sequence)
@@ -113,6 +111,11 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 		outbox.failChannel(pending.Receipt.Tag, pending.Receipt.Sequence)
 	}
 	return pending.isFinal()
+}
+
+// mayBeLost reports whether an epoch may have voided a listing of pending, after which all nodes have removed the message.
+func (outbox *Outbox) mayBeLost(pending *entry) bool {
+	return outbox.Inbox.GetLoss().Head.ReplicatedTime > pending.SubmittedAt
 }
 
 // mayBeForgotten reports whether Renewal.IsUnsent may be wrong, and nodes have dropped the key since. Only a verdict then prevents a second delivery.
