@@ -328,7 +328,7 @@ Each later sweep but the last was stopped for a newer build or for time. No buil
 | 33300000 | 19a214d with those fixes | 4,591 | 33301872: [the floor passed a new replication](bugs/floor-passes-tip-at-replication.md). 33302850: [no issuer](bugs/no-issuer-after-a-replacement.md), which is open |
 | 33300000 | The same, with the final check of minorities | The 518 of 10,000 with a partition and a corrupt directory | 33308079: the simulator missed an empty checkpoint |
 | 33400000 | ad6ee91 | 2,110 | 33400800: no issuer |
-| 34000000 | 11c0abf | 10,000 | [Five](bugs/unanalyzed-schedules.md) |
+| 34000000 | 11c0abf | 10,000 | 2 [missed verdicts](bugs/missed-verdict-keeps-tip-pooled.md), 1 [split of network time](bugs/late-roster-splits-network-time.md), and 2 [true acceptances that the checker rejected](bugs/late-acceptance-in-a-minority.md#the-senders-own-head-replaces-two-excuses) |
 
 A profile of 150 schedules showed no cheap way to speed them up. It is flat: the directories' timers take 18%, and no single function over 7.4%.
 

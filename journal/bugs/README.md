@@ -228,6 +228,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Accepted tips arrived late after all clocks had stepped back](late-delivery-after-a-step-back.md)
 - [An epoch that arrived after the history voided accepted tips without a gap](late-epoch-voids-accepted-tips.md)
 - [Feeds that resumed late kept the network rationed](late-feeds-keep-network-strict.md)
+- [A roster that arrived after a restart split network time](late-roster-splits-network-time.md)
 - [A late second use of a login link revoked nothing](late-second-use-keeps-login.md)
 - [An accepted tip is late after rolled-back directories fork the chain](late-tip-after-fork.md)
 - [A late tip expired during an absence, without a gap](late-tip-expires-without-gap.md)
@@ -260,6 +261,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A neighbor's wrong clock dated a desk's log in the future](minority-time-dates-log-in-future.md)
 - [A neighbor's old clock reordered a channel](minority-time-reorders-channel.md)
 - [A tip stayed undelivered if its desk was off when it became an orphan](missed-orphan-prevents-resend.md)
+- [A missed verdict kept a tip pooled and pending](missed-verdict-keeps-tip-pooled.md)
 - [A few lost logs extend the gap of a removal](mixed-claims-extend-gap.md)
 - [With mixed retention, a returning desk never became ready](mixed-retention-never-ready.md)
 - [A muted feed kept new tips from the inbox](muted-feed-blocks-inbox.md)
@@ -506,7 +508,6 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Two neighbors could stop all of a desk's acceptances](two-neighbors-stop-acceptance.md)
 - [Two relays that returned together gave each other a gap](two-returning-relays-lose-channels.md)
 - [Two absences within the retention gave a false gap](two-short-absences-cause-gap.md)
-- [Five random schedules fail](unanalyzed-schedules.md)
 - [After an outage longer than retention, a busy feed failed its new tips for minutes](unconfirmable-tips-block-feeds.md)
 - [An unconfirmed step of the wall clock activated a roster early](unconfirmed-step-activates-roster.md)
 - [Relays that joined together with small logs gave each other a gap](undecided-relays-confirm-each-other.md)

@@ -31,3 +31,24 @@ The regressions are `late-acceptance-in-a-minority` and `acceptance-in-a-second-
 
 **One more case was the node's.** In schedule 33100803, an acceptance waited for a stalled burst, and then happened 5.1 s after a cut, because a head counted for 6 s from its arrival. It now counts for 4.5 s.
 The test is `TestAcceptanceThatHasAwaitedABurstNeedsARecentHead`.
+
+## The sender's own head replaces two excuses
+
+Two more schedules failed, and traces show that their acceptances were true. Times are in seconds.
+
+| Schedule | At most relays | Replicated | Cut | Accepted | Why so late |
+|---|---|---|---|---|---|
+| 34005488 | 5.2 | 6.3 | 8.7 | 13.9 | The sender had restarted, and got its first head from the minority after 13 s |
+| 34008735, two tips | 65.2 and 71.5 | 89.3 | 124.1 | 177.7 | The sender's disk was full until 176.4. A quorum of directories in the minority then signed new heads |
+
+The excuses for a faulty directory and for an earlier cut both guessed when the sender could have learned of the replication. The simulator now records when a sender in a minority gets a new head.
+An acceptance passes if it follows one within 5 s, and most relays had the tip before the cut. The old excuse allowed 3 s more for that. The excuse for the sender's own fault is unchanged.
+
+Two broken builds ran the first 20 schedules from seed 42000000 that have under 40 nodes and cut off directories for at least 10 s:
+
+| Broken build | Schedules and tips reported before | After |
+|---|---|---|
+| The defect `skip-poll`, whose replications are false. Invariant 4 reports it | 3 and 31 | 3 and 31 |
+| A sender reports true acceptances 10 s late | 3 and 12 | 2 and 10 |
+
+So the rule is looser about a true acceptance that is reported late while heads still arrive. The regressions are `acceptance-after-an-outbound-cut` and `acceptance-among-cut-off-directories`.

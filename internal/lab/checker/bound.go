@@ -109,9 +109,8 @@ func (checker *Checker) hasHolder(number int, lostAt time.Duration) bool {
 	return false
 }
 
-// checkMinorityAcceptance checks that a sender whose side of a partition has under
-// half of the relays accepts nothing that it was given there, and nothing at all
-// after PartitionDetectionLimit.
+// checkMinorityAcceptance checks that a sender whose side of a partition has under half of the relays accepts
+// nothing that it was given there. After PartitionDetectionLimit, it accepts only on a late checkpoint.
 func (checker *Checker) checkMinorityAcceptance(report *Report) {
 	var found finding
 	for _, number := range checker.listAccepted() {
@@ -124,11 +123,26 @@ func (checker *Checker) checkMinorityAcceptance(report *Report) {
 		if checker.chain.isForked && slices.ContainsFunc(checker.getSender(number).hindrances, interval{record.submittedAt, record.acceptedAt}.overlaps) {
 			continue
 		}
-		if isInMinority(record.acceptedAt-record.reportDelay) && (record.effectiveAt == 0 || isInMinority(record.effectiveAt)) {
+		if isInMinority(record.acceptedAt-record.reportDelay) && (record.effectiveAt == 0 || isInMinority(record.effectiveAt)) && !checker.followsLateCheckpoint(number) {
 			found.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		}
 	}
 	report.addViolation("P1", "broadcasts accepted within a minority partition", found)
+}
+
+// followsLateCheckpoint reports whether most relays had a broadcast before its sender's cut, and the sender accepted it within
+// PartitionDetectionLimit of a new head. A minority can sign or pass on a proof from before the cut at any time.
+func (checker *Checker) followsLateCheckpoint(number int) bool {
+	record, sender := &checker.broadcasts[number], checker.getSender(number)
+	decidedAt, deliveredAt := record.acceptedAt-record.reportDelay, checker.findMajorityDelivery(number)
+	isRecent := func(at time.Duration) bool { return decidedAt-PartitionDetectionLimit < at && at <= decidedAt }
+	return deliveredAt <= decidedAt && !sender.isCutOffThroughout(interval{max(record.submittedAt, deliveredAt), decidedAt}) &&
+		slices.ContainsFunc(sender.headTimesInCuts, isRecent)
+}
+
+// RecordHeadInCut records that the peer has moved to a new head while it is cut off. Only the simulator calls it.
+func (recorder *Recorder) RecordHeadInCut(at time.Duration) {
+	recorder.headTimesInCuts = append(recorder.headTimesInCuts, at)
 }
 
 // isMinorityCutOff reports whether under half of the relays were cut off throughout span.

@@ -14,8 +14,6 @@ const (
 	verdictTimeout = 10 * time.Second
 	// effectDelay is the time from the checkpoint that replicates a broadcast to its acceptance.
 	effectDelay = 2 * time.Second
-	// maxSenderDelay adds a channel's random delay, the wait for a current head, and that for the next multiple of effectDelay.
-	maxSenderDelay = 4 * effectDelay
 	// clockTolerance bounds the usual correction of a node's network time during that delay. True time excuses a larger one.
 	clockTolerance = 100 * time.Millisecond
 )
@@ -73,30 +71,9 @@ func (checker *Checker) checkInvariants(report *Report) {
 // dateDecision sets effectiveAt for checkMinorityAcceptance.
 func (checker *Checker) dateDecision(number int, placed placement) {
 	record, sender := &checker.broadcasts[number], checker.getSender(number)
-	if placed.replicatedAt >= record.acceptedAt || len(sender.cutOffs) == 0 {
-		return
-	}
-	decidedAt := placed.replicatedAt + effectDelay
-	wasHindered := slices.ContainsFunc(sender.hindrances, interval{placed.replicatedAt, record.acceptedAt}.overlaps)
-	if wasHindered {
-		record.effectiveAt = decidedAt
-	}
-	// Faulty directories can sign a checkpoint long after the poll on which it rests. That excuses no late sender.
-	delay := interval{max(placed.listedAt, checker.findMajorityDelivery(number)), placed.replicatedAt}
-	wasFaulty := func(directory chain.Directory) bool {
-		recorder := &checker.recorders[directory.Member]
-		return slices.ContainsFunc(recorder.hindrances, delay.overlaps) || slices.ContainsFunc(recorder.cutOffs, delay.containsEnd)
-	}
-	if delay.from < delay.until && (wasHindered || record.acceptedAt <= placed.replicatedAt+maxSenderDelay) &&
-		slices.ContainsFunc(checker.chain.epochs[placed.replicatedBy.Epoch-1].GetTerm().Directories, wasFaulty) {
-		record.effectiveAt = delay.from + effectDelay
-	}
-	// A sender that has just left an earlier minority only now learns what the chain decided meanwhile.
-	learnedAt := record.acceptedAt - record.reportDelay
-	for _, earlier := range sender.cutOffs {
-		if earlier.from < decidedAt && (interval{max(decidedAt, record.acceptedAt-UptimeBeforeAcceptance), learnedAt}).containsEnd(earlier) {
-			record.effectiveAt = earlier.until + effectDelay
-		}
+	if placed.replicatedAt < record.acceptedAt && len(sender.cutOffs) > 0 &&
+		slices.ContainsFunc(sender.hindrances, interval{placed.replicatedAt, record.acceptedAt}.overlaps) {
+		record.effectiveAt = placed.replicatedAt + effectDelay
 	}
 }
 

@@ -41,10 +41,6 @@ func (span interval) overlaps(other interval) bool {
 	return span.from < other.until && other.from < span.until
 }
 
-func (span interval) containsEnd(other interval) bool {
-	return span.from < other.until && other.until <= span.until
-}
-
 // channelGap stands for all messages of tag up to sequence.
 type channelGap struct {
 	tag      message.Tag
@@ -81,8 +77,10 @@ type Recorder struct {
 	hasRestarted bool
 	// cutOffs are the intervals of AbsenceCutOff, hindrances those of all others, and stops those of AbsenceDown and AbsencePaused.
 	cutOffs, hindrances, stops []interval
-	logResets                  []time.Duration
-	floorClaims                []floorClaim
+	// headTimesInCuts are the arguments of RecordHeadInCut.
+	headTimesInCuts []time.Duration
+	logResets       []time.Duration
+	floorClaims     []floorClaim
 
 	// delays holds, by submission number, the ticks from the planned time of the
 	// submission to its first delivery in any log.

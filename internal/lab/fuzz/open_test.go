@@ -15,11 +15,7 @@ func TestOpenSchedulesKeepThePromises(t *testing.T) {
 		name           string
 		violationCount int
 	}{
-		"framing-keeps-tips-pending.toml":           {"framing-keeps-tips-pending", 1},
-		"clocks-stay-unsynchronized.toml":           {"unanalyzed-schedules", 1},
-		"acceptance-after-an-outbound-cut.toml":     {"unanalyzed-schedules", 1},
-		"acceptance-among-cut-off-directories.toml": {"unanalyzed-schedules", 1},
-		"pending-after-a-rollback-of-all.toml":      {"unanalyzed-schedules", 2},
+		"framing-keeps-tips-pending.toml": {"framing-keeps-tips-pending", 1},
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()

@@ -27,6 +27,8 @@ type application struct {
 	failures []string
 	// networkTimeLag is the most that the node's network time was behind true time at a gap.
 	networkTimeLag time.Duration
+	// headInCut is the node's head after the latest event, or nil unless it was cut off with an open submission.
+	headInCut *headID
 }
 
 type openSubmission struct {

@@ -47,6 +47,25 @@ func (peer *peer) observeCheckpoints(checkpoints ...*chain.Checkpoint) {
 	}
 }
 
+// headID identifies a node's head within one branch.
+type headID struct {
+	epoch  chain.EpochID
+	height chain.Height
+}
+
+// observeHeadInCut follows each event, and tells the checker when a sender in a minority gets a new head.
+func (peer *peer) observeHeadInCut() {
+	client := &peer.application
+	if len(client.open) == 0 || !peer.simulation.paths.isCutOff(peer.index, peer.now) {
+		client.headInCut = nil
+		return
+	}
+	head, previous := peer.getStatus().Chain.Head, client.headInCut
+	if client.headInCut = (&headID{head.Epoch, head.Height}); previous != nil && (head.Epoch > previous.epoch || head.Height > previous.height) {
+		peer.recorder.RecordHeadInCut(peer.now)
+	}
+}
+
 func (peer *peer) observeSentFrame(frame *wire.Frame) {
 	if frame.Heads != nil {
 		peer.observeCheckpoints(frame.Heads.Checkpoints...)

@@ -191,6 +191,7 @@ func (peer *peer) tick() {
 
 // applyActions carries out what the core asks for after an event.
 func (peer *peer) applyActions() {
+	peer.observeHeadInCut()
 	actions := peer.core.TakeActions()
 	for _, addressed := range actions.Packets {
 		peer.countPacket(addressed.Packet)
