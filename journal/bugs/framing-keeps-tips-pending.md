@@ -9,9 +9,17 @@ That was the only failure among the seeds 4 to 45. Nothing is lost.
 With so many losses, the debts of honest relays grow as fast as the colluders', and the median follows them. So `excludePair` acted only once, about 3 minutes into the run, on two pairs.
 The bitmap had room for three relays, and listed two honest ones and one colluder for 500 s. Nobody was excluded in the last 12 minutes.
 
-By calculation, a path of six hops then succeeds 2% of the time instead of 8%. The median tip took 167 s. The retry delay, which doubles up to 5 minutes, probably
-explains the last nine; the outbox was not traced.
+By calculation, a path of six hops then succeeds 2% of the time instead of 8%. The median tip took 167 s. A trace of the outbox shows the rest: three tips fail about 40 bursts, after which
+the retry delay is minutes long, and successors wait behind them.
 
-**No fix was tried.** Listing pairs whole would improve only those 500 s. The monitor needs evidence that does not depend on the median debt, such as the losses of each edge.
+**Failed attempt.** By estimate, the 24 disputes that the monitor keeps for a relay score about 11 nats at these losses, and an exclusion needs about 14. Keeping more lets seed 42 pass, but only moves the failures:
+
+| `maxDisputeCount` | Failing seeds, of 4 to 45 | Seeds whose slowest tip took over 200 s |
+|---|---|---|
+| 24 | 42 | 7 |
+| 64 | 10 and 34 | 5 |
+| 128 | 23 and 34 | 4 |
+
+Listing pairs whole would improve only those 500 s. The monitor needs evidence that does not depend on the median debt, such as the losses of each edge.
 
 Expected failure: `TestOpenSchedulesKeepThePromises`.
