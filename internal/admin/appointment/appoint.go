@@ -165,7 +165,7 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 			directories[0], directories[index] = directories[index], directories[0]
 		}
 	}
-	source, now := chain.IndexInherited, clock.Network(time.Now().UnixNano())
+	source, now := chain.IndexInherited, survey.getNetworkTime()
 	isQuorumLost := survey.isQuorumLost(cmp.Or(survey.Epoch, recorded))
 	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time) {
 		base = base.WithGap(now) // Later checkpoints may have been lost with all their holders.
@@ -175,12 +175,12 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base, false)) {
 		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
-	return chain.SignEpoch(appointment.Operator, newEpochID(max(survey.Epoch.ID(), recorded.ID())), survey.Epoch, base, source, directories)
+	return chain.SignEpoch(appointment.Operator, newEpochID(now, max(survey.Epoch.ID(), recorded.ID())), survey.Epoch, base, source, directories)
 }
 
-// newEpochID returns an ID above highest. It differs between two hosts even if a fast clock has dated highest.
-func newEpochID(highest chain.EpochID) chain.EpochID {
-	return max(chain.EpochID(time.Now().UnixMicro()), highest+1+rand.N[chain.EpochID](1e6))
+// newEpochID returns an ID above highest. It differs between two hosts even if network time has stepped back since highest.
+func newEpochID(now clock.Network, highest chain.EpochID) chain.EpochID {
+	return max(chain.EpochID(max(now, 0)/clock.Network(time.Microsecond)), highest+1+rand.N[chain.EpochID](1e6))
 }
 
 // findBase returns the head or, after a conflict, a checkpoint on which all relays that have one agree.

@@ -38,6 +38,8 @@ type fakeRelay struct {
 	report      Report
 	epoch       *chain.Epoch
 	checkpoints []*chain.Checkpoint
+	// clockOffset is its network time minus the operator's clock.
+	clockOffset time.Duration
 }
 
 func getDirectoryKey(member roster.Index) (ed25519.PrivateKey, chain.DirectoryKey) {
@@ -108,7 +110,7 @@ func (network *fakeNetwork) answerRequest(member roster.Index, request Request) 
 		network.appendCheckpoint(relay, 0)
 	}
 	report = relay.report
-	report.Epoch = relay.epoch.Bytes()
+	report.Epoch, report.Time = relay.epoch.Bytes(), clock.Network(time.Now().Add(relay.clockOffset).UnixNano())
 	for _, checkpoint := range relay.checkpoints {
 		if request.Position == nil || checkpoint.Listed.Contains(*request.Position) {
 			report.Checkpoint = checkpoint.Bytes()
@@ -267,6 +269,27 @@ func TestEpochHasAGapUnlessTheRelaysRuleOutALoss(t *testing.T) {
 				t.Errorf("the epoch has the gap %+v and %d positions; expected a gap: %t, and %d", epoch.Gap, epoch.Base.Listed.End, test.expectsGap, test.expectedEnd)
 			}
 		})
+	}
+}
+
+func TestEpochAndItsGapHaveTheTimeOfMostRelays(t *testing.T) {
+	for _, offset := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
+		network := startFakeNetwork(t)
+		network.setChains(3, "aaa", "aaa")
+		network.mutex.Lock()
+		network.relays[0].report = Report{}
+		for member, clockOffset := range [relayCount]time.Duration{100 * offset, offset, offset, 100 * offset, offset, offset, 100 * offset} {
+			network.relays[member].clockOffset = clockOffset
+		}
+		network.mutex.Unlock()
+		start := time.Now().Add(offset).Truncate(time.Microsecond)
+		epoch, err := network.publishEpoch(1)
+		checkNoError(t, err)
+		for name, actual := range map[string]time.Time{"ID": time.UnixMicro(int64(epoch.ID())), "Gap.Until": time.Unix(0, int64(epoch.Gap.Until))} {
+			if actual.Before(start) || actual.After(time.Now().Add(offset)) {
+				t.Errorf("with a clock offset of %v, %s is %v after the network time of the appointment's start", offset, name, actual.Sub(start))
+			}
+		}
 	}
 }
 

@@ -52,6 +52,8 @@ type Report struct {
 	Checkpoint  []byte `json:"checkpoint,omitempty"`
 	IsFresh     bool   `json:"fresh,omitempty"`
 	HasConflict bool   `json:"conflict,omitempty"`
+	// Time is the relay's network time.
+	Time clock.Network `json:"time,omitempty"`
 	// IsCutOff: the relay does not reach most relays.
 	IsCutOff bool `json:"cut_off,omitempty"`
 	// Held has positions whose messages the relay can supply. It has run and been connected since FollowedSince.

@@ -2,6 +2,7 @@ package appointment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"sync"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
 
@@ -138,6 +140,13 @@ func (survey *Survey) findHead() {
 		hashes[checkpoint.Height], survey.IsFresh = checkpoint.Hash(), survey.IsFresh || report.IsFresh
 		survey.HasConflict = survey.HasConflict || isKnown && other != checkpoint.Hash() || 2*conflictCount > len(survey.reports)
 	}
+}
+
+// getNetworkTime returns the median of the reported times, and needs a report. The clock of the host that
+// has the offline key must not date an epoch, because a gap's end cannot be corrected.
+func (survey *Survey) getNetworkTime() clock.Network {
+	reports := slices.SortedFunc(maps.Values(survey.reports), func(a, b Report) int { return cmp.Compare(a.Time, b.Time) })
+	return reports[len(reports)/2].Time
 }
 
 // verifyCheckpoint returns nil unless the report has the survey's epoch and a valid checkpoint.

@@ -21,7 +21,7 @@ const MaxPosition = 1 << 62
 // Height numbers the checkpoints. The first of an epoch follows that epoch's base.
 type Height uint64
 
-// EpochID identifies and orders the epochs. After a network's first, it is the microsecond of the appointment,
+// EpochID identifies and orders the epochs. After a network's first, it is the appointment's microsecond of network time,
 // so that two hosts of the operator do not share one.
 type EpochID uint64
 

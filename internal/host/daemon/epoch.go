@@ -64,7 +64,7 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 	report = appointment.Report{
 		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict, Held: status.Chain.Held, FollowedSince: status.Chain.FollowedSince,
 		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index, Registry: status.Directory.Registry,
-		IsCutOff: !status.HasMajority,
+		IsCutOff: !status.HasMajority, Time: status.Time.Network,
 	}
 	if request.NeedsAbsence && status.HasBitmap {
 		report.Absence = status.Absence
