@@ -160,8 +160,11 @@ func (gossip *Gossip) measureBacklog(now clock.Local) {
 	gossip.isSaturated = gossip.Inbox.HasPoolRoom(false) && gossip.countLinks(func(l *link) bool {
 		return l.isRegular() && l.getOfferAge(now) > backlogLag && len(l.puller.requests) > 0
 	}) >= gossip.dialer.getQuorum()
-	gossip.isBacklogged = gossip.isSaturated || gossip.Inbox.GetLag(now) > backlogLag || gossip.Inbox.IsFetchingHistory()
+	gossip.isBacklogged = gossip.isSaturated || gossip.IsLagging(now) && !gossip.Inbox.Budget.IsLimited() || gossip.Inbox.IsFetchingHistory()
 }
+
+// IsLagging reports whether a new listed message has been missing for backlogLag. With a download budget, that says nothing about the links.
+func (gossip *Gossip) IsLagging(now clock.Local) bool { return gossip.Inbox.GetLag(now) > backlogLag }
 
 // measureLag returns the median, over the outbound links, of the wait of the oldest offer or request.
 func (gossip *Gossip) measureLag(now clock.Local) time.Duration {

@@ -97,9 +97,9 @@ func (inbox *Inbox) CountMissing() uint64 {
 	return listed.Count() - inbox.done.CountWithin(listed)
 }
 
-// GetLag returns how long the node has lacked the first of its urgent messages, or 0. A node that skips messages has no lag.
+// GetLag returns how long the node has lacked the first of its urgent messages, or 0.
 func (inbox *Inbox) GetLag(now clock.Local) time.Duration {
-	if slots := inbox.listSlots(PriorityUrgent); len(slots) > 0 && !inbox.Budget.IsLimited() {
+	if slots := inbox.listSlots(PriorityUrgent); len(slots) > 0 {
 		return now.Sub(slots[0].openedAt)
 	}
 	return 0

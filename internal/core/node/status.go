@@ -172,7 +172,7 @@ func (node *Node) findObstacle() (Warning, bool) {
 }
 
 func (node *Node) isCatchingUp() bool {
-	return !node.gossip.IsCurrent(node.now.Local) || node.gossip.IsBacklogged() || node.catchUp.isPending
+	return !node.gossip.IsCurrent(node.now.Local) || node.gossip.IsBacklogged() || node.gossip.IsLagging(node.now.Local) || node.catchUp.isPending
 }
 
 func (node *Node) isBeyondFaultBound() bool {

@@ -22,7 +22,7 @@ const network = `
 	peers = 20
 	cipher_suite = "fast"
 	require_recovery = true
-	network = {round_trip_ms = [30, 160]}
+	network.round_trip_ms = [30, 160]
 	`
 
 // member is the latest process of one peer.
