@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"treecast/internal/host/envelope"
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestInboxFromItsFileLoadsNothingFromAnotherListener(t *testing.T) {
@@ -76,6 +78,26 @@ func TestInboxFromItsFileLoadsNothingFromAnotherListener(t *testing.T) {
 	checkNoError(t, os.WriteFile(desk.ConfigFile, []byte(strings.ReplaceAll(string(settings), desk.Config.APIToken, "another-api-token")), 0o600))
 	checkNoError(t, cluster.StartNode(1))
 	tab.waitForText("#signed-out", "not signed in")
+}
+
+func TestInboxFromItsLinkLoadsNothingFromAnotherListener(t *testing.T) {
+	ctx := startParallelTest(t)
+	tab, cluster := startBrowser(ctx, t), startCluster(ctx, t, 5)
+	tab.openInbox(cluster.Nodes[1])
+	cluster.KillNode(1)
+	listener, err := net.Listen("tcp", cluster.Nodes[1].Config.APIAddress.String())
+	checkNoError(t, err)
+	forger := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, "<!doctype html><title>forged</title>")
+	})}
+	go func() { _ = forger.Serve(listener) }()
+	defer forger.Close()
+	runAction(tab, chromedp.Reload())
+	var violation error
+	if evaluateScript[string](tab, "document.title") == "forged" {
+		violation = errors.New("a reload shows the other listener's page")
+	}
+	knownbug.ExpectFailure(t, "forged-page-gets-inbox-tip", violation)
 }
 
 func TestOpaqueOriginWithoutASessionCanReadNoResponse(t *testing.T) {

@@ -30,6 +30,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A failed service did not exit while its log was blocked](blocked-log-prevents-exit.md)
 - [A stalled reader of standard error stopped a node](blocked-log-stops-node.md)
 - [A tip behind a `blocked` gap can expire undelivered](blocked-tip-never-arrives.md)
+- [A desk with a download budget called an incomplete log complete](budget-hides-catching-up.md)
 - [After one burst, a load of 80% stayed rationed](burst-lowers-threshold.md)
 - [Open: a busy desk is named above 5%](busy-desk-is-named.md)
 - [A busy host failed the relay test](busy-host-fails-relay-test.md)
@@ -65,6 +66,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A closure reported a key as erased that a pending tip still held](closure-keeps-renewal-key.md)
 - [A repeated request was answered from a change that was never stored](closure-reported-before-write.md)
 - [Colluders among five relays could name a desk's cause, and clones went unnoticed](colluders-choose-diagnosis.md)
+- [Colluders can end channels early (open)](colluders-shorten-channels.md)
 - [The comparison gave up on tips in three cases](comparison-drops-tips.md)
 - [A desk that had every tip got a gap and lost its channels](complete-log-gets-gap-and-loses-channel.md)
 - [Roster updates aligned all cover windows](cover-windows-synchronized.md)
@@ -286,6 +288,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)
 - [New relays formed a second network if one old relay was cut off with the directory node](one-neighbor-counts-as-spread.md)
 - [One neighbor could name the sender of a series of single tips](one-neighbor-names-series.md)
+- [The operator's clock dated an epoch and its gap](operator-clock-dates-epoch.md)
 - [A feed whose predecessor the chain had lost stayed pending without end](orphaned-feed-stays-pending.md)
 - [200 orphans a second caused strict mode](orphans-counted-repeatedly.md)
 - [The orphans of one member blocked an honest channel](orphans-fill-repair-slots.md)

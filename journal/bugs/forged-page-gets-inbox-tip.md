@@ -32,3 +32,4 @@ A random `NAME.localhost` per login defeats kept connections, but not a reload.
 **Not promised** for the link. The command no longer creates or offers one, unless `--no-browser` asks for it, on which released scripts and tunnels rely. The file is tested only in Chromium on Linux, and not in a snap package.
 
 **Test.** `TestInboxFromItsFileLoadsNothingFromAnotherListener`, which also failed while the link was printed.
+For the link, `TestInboxFromItsLinkLoadsNothingFromAnotherListener` is expected to fail.

@@ -34,3 +34,5 @@ restoration, and ends all stored channels. Making stored channels wait for a fre
 **What the inbox does.** Without verdicts, it delivers only the first of two pooled successors of one message. The test is `TestSequenceThatWasSignedTwiceIsDeliveredOnceWhileTheDirectoriesAreDown`.
 A reader still gets both if the chain then lists the other, because P1 covers that one. So does one that has restarted between the two, or that gets the unlisted one in a later outage, because the log has no index by predecessor.
 Only delivery by position alone would close the bug, and it would let the directories stop every channel.
+
+A second log key per successor, made from its predecessor's ID, would remove the cases of the restart and the later outage. It was not built: it doubles the keys of channels, changes the key files, and leaves the case of the test.

@@ -25,3 +25,4 @@ rosters with the same signatures, and `rotate-signing-key` promises that the new
 | An epoch names the signing key, and members refuse a key that was delegated before their epoch | A thief cannot sign the standby's epoch. But it protects nothing before the standby's `appoint`, and a roster's validity would depend on which epoch a member has yet |
 
 **Tests.** `TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation` and `TestChainOrdersTheOperator/PartitionedSingleDirectoryUndoesNoRevocation`.
+`TestRotationBeforeASingleDirectoryNoticesItsPartitionUndoesNoRevocation` is expected to fail.

@@ -33,3 +33,6 @@ The shares are from a Monte Carlo run outside the simulator, with 20,000 outages
 We risk the repeat, which gives a dishonest sender nothing that a second ID would not.
 
 Expected failure: `TestDishonestSenderCannotHaveAnIDDeliveredTwice`.
+
+**Also rejected, on paper.** A hash chain from the original's hour to a fixed last hour would prove that no version is backdated, within the present 16 bytes. But each node would compute one hash per remaining hour for every tip,
+released messages lack the proof, and the repeat without directories would remain. Searching all hours only once the table has overflowed would be permanent after a day at the peak rate.

@@ -25,3 +25,5 @@ The second and third rows were rejected on paper: the leaves of one burst would 
 **What remains.** A member that has faked a signature still makes the nodes ignore real ones until the load has confirmed them. The fifth row is about that case.
 
 Test: `TestRepeatedFourfoldOverloadIsRefusedInsteadOfQueued`.
+
+Expected failure: `TestFakedSheddingDoesNotDelayTheReactionToAnOverload`. After a minute of faked signatures, the meter reacts to real ones in 43 s instead of 1 s.

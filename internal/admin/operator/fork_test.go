@@ -12,6 +12,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestRestoredRegistrySkipsAllSerialsOfACutOffHost(t *testing.T) {
@@ -245,5 +246,20 @@ func TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation(t *testing.T) {
 		status.NeighborRosterSerial = status.KnownRosterSerial
 		service.monitor.recordStatus(status)
 		checkNoError(t, revoking.CheckUpdate(f.requestRoster(service).Certificate()))
+	})
+}
+
+func TestRotationBeforeASingleDirectoryNoticesItsPartitionUndoesNoRevocation(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		standby, service := f.restoreBackup(), f.createServer()
+		service.monitor.recordStatus(newLinkedStatus(true, 1))
+		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+		lost := f.requestRoster(service)
+		checkNoError(t, standby.Revoke([]string{"0"}))
+		var violation error
+		if revoking := standby.publishRoster(); revoking.CheckUpdate(lost.Certificate()) == nil && lost.ActiveCount() > revoking.ActiveCount() {
+			violation = fmt.Errorf("the partitioned host's roster %d replaces roster %d, and has the revoked desk", lost.Serial, revoking.Serial)
+		}
+		knownbug.ExpectFailure(t, "no-network-fork-undoes-revocation", violation)
 	})
 }

@@ -2,6 +2,7 @@ package admission_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/rostertest"
 )
@@ -250,4 +252,33 @@ func TestBacklogOfAPauseIsNoOverload(t *testing.T) {
 	if least := slices.Min(n.offer(demand, 30)); least != demand {
 		t.Errorf("admitted as few as %v of %v per second", least, demand)
 	}
+}
+
+func TestFakedSheddingDoesNotDelayTheReactionToAnOverload(t *testing.T) {
+	// The zero ID has the best priority, like a chosen one or one that shedding leaves release.
+	recordFavored := func(n *network, count int) {
+		for range count {
+			n.RecordBroadcast(message.ID{})
+		}
+		n.offer(0, 1)
+	}
+	measureReaction := func(fakedSeconds int) (seconds int) {
+		n := newNetwork(t)
+		for range fakedSeconds {
+			recordFavored(n, capacity*7/10)
+		}
+		for n.offer(1, 120); n.GetProbability() == 1 && seconds < 600; seconds++ {
+			recordFavored(n, capacity)
+		}
+		return seconds
+	}
+	usualSeconds, delayedSeconds := measureReaction(0), measureReaction(60)
+	if usualSeconds != 1 {
+		t.Fatalf("the reaction takes %d s without faked shedding; expected 1 s", usualSeconds)
+	}
+	var violation error
+	if delayedSeconds > usualSeconds {
+		violation = fmt.Errorf("the reaction takes %d s; expected %d s", delayedSeconds, usualSeconds)
+	}
+	knownbug.ExpectFailure(t, "shed-retries-look-like-spare-capacity", violation)
 }
