@@ -72,3 +72,9 @@ A Poisson model in which 4% of the trees fail gives these shares of tips that ne
 | Slow tips | 34% | 6.6% | 1.8% | 1.0% | 0.4% | 0.1% |
 
 So 8,000 members are the fewest that can meet the target, and they need 160 hosts.
+
+**That run was far worse than the one with 2,000, and broke P1 and P5.** It had commit 67c5a0ff, and `docs/scale.md` has its figures. The median host was only 58% busy, but 10% of all cells were late,
+and hop success stayed between 0.7 and 0.9 under load. Single datagrams to an idle host gained only 5 to 40 ms at the median. The density test had 27 hosts, and so again overestimated a large run.
+
+**Question.** Is that collapse the protocol's, or that of tunnels which carry 43,000 packets a second to 160 other hosts? If it is the tunnels', it ends with 20 members per host.
+250 hosts with 4 cores then hold 5,000 members. The side process now sends six datagrams at once, as a cell has, to a loaded host.
