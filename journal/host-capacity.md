@@ -78,3 +78,12 @@ and hop success stayed between 0.7 and 0.9 under load. Single datagrams to an id
 
 **Question.** Is that collapse the protocol's, or that of tunnels which carry 43,000 packets a second to 160 other hosts? If it is the tunnels', it ends with 20 members per host.
 250 hosts with 4 cores then hold 5,000 members. The side process now sends six datagrams at once, as a cell has, to a loaded host.
+
+**The collapse ended.** That run had no violation, and hop success stayed at 0.99 until hosts were lost. A tunnel takes 0.75 of a core for only 20,000 packets a second when it has 250 peers,
+so the earlier run's were probably saturated. The few hosts that lost a third of their time to the hypervisor delayed a burst by 100 to 230 ms at p99, and up to a fifth of their cells were late.
+The p99 of 10 to 11 s is that of a retry or a window, which desks near their tree limit need.
+
+## The largest network at the full rate
+
+**Question.** Does the p99 fall to the simulator's once there are enough desks for their tree limits, and do the directories and the monitor carry that many members?
+With an MTU of 60,000, 64 members stay below the 20,000 packets a second that a tunnel carried. The 250 hosts with 8 cores that are available thus hold 16,000.
