@@ -317,7 +317,7 @@ Each of the 43 parser fuzz targets ran for 4 to 6 s. One failed: a log record wi
 | 32300000 | 716 | None |
 | 32400000 | 1,699 | 1 tip that stayed pending, 1 error in the stricter invariant 8, and 1 [late acceptance in a minority](bugs/late-acceptance-in-a-minority.md) |
 
-Each later sweep but the last was stopped for a newer build or for time. No build has passed 10,000 schedules.
+The sweeps from seed 32600000 to 33400000 were stopped for a newer build or for time. No build has passed 10,000 schedules.
 
 | First seed | Commit | Schedules | Failures |
 |---|---|---|---|
@@ -329,6 +329,8 @@ Each later sweep but the last was stopped for a newer build or for time. No buil
 | 33300000 | The same, with the final check of minorities | The 518 of 10,000 with a partition and a corrupt directory | 33308079: the simulator missed an empty checkpoint |
 | 33400000 | ad6ee91 | 2,110 | 33400800: no issuer |
 | 34000000 | 11c0abf | 10,000 | 2 [missed verdicts](bugs/missed-verdict-keeps-tip-pooled.md), 1 [split of network time](bugs/late-roster-splits-network-time.md), and 2 [true acceptances that the checker rejected](bugs/late-acceptance-in-a-minority.md#the-senders-own-head-replaces-two-excuses) |
+| 43000000 | ff2562f | 1,200 | None |
+| 44000000 | 47e11c8 | 10,000 | 3 [early acceptances](bugs/unconfirmed-time-hastens-acceptance.md), and 2 epochs that need an [unsigned](bugs/epoch-after-an-unsigned-height.md) or a [withheld](bugs/epoch-needs-withheld-checkpoint.md) checkpoint |
 
 A profile of 150 schedules showed no cheap way to speed them up. It is flat: the directories' timers take 18%, and no single function over 7.4%.
 

@@ -107,7 +107,9 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An empty `--idempotency-key` turned idempotency off](empty-key-duplicates-send.md)
 - [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
+- [Open: an epoch starts after heights that had no quorum](epoch-after-an-unsigned-height.md)
 - [An epoch below the nodes' floor reordered a channel and left tips pending](epoch-below-the-floor.md)
+- [Open: an epoch needs a checkpoint that only colluders hold](epoch-needs-withheld-checkpoint.md)
 - [`appoint` right after `recover` stopped the service](epoch-undoes-recovery.md)
 - [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
 - [Relays that lost `data_dir` returned to their first roster and formed a second network](erased-relays-fork-network.md)
@@ -513,6 +515,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Two absences within the retention gave a false gap](two-short-absences-cause-gap.md)
 - [After an outage longer than retention, a busy feed failed its new tips for minutes](unconfirmable-tips-block-feeds.md)
 - [An unconfirmed step of the wall clock activated a roster early](unconfirmed-step-activates-roster.md)
+- [Open: an unconfirmed time makes an acceptance early](unconfirmed-time-hastens-acceptance.md)
 - [Relays that joined together with small logs gave each other a gap](undecided-relays-confirm-each-other.md)
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
