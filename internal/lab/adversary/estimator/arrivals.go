@@ -113,12 +113,22 @@ func (a *analysis) fitBurstSizes(broadcasts []broadcast) []int {
 	return best
 }
 
+// listSightings returns the rounds in which sent was released. Gossip dates the first release, even if all of its leaves were honest.
+func (sent *broadcast) listSightings() []uint64 {
+	index, isListed := slices.BinarySearch(sent.rounds, sent.announcedRound)
+	if isListed || sent.announcedRound == 0 {
+		return sent.rounds
+	}
+	return slices.Insert(slices.Clone(sent.rounds), index, sent.announcedRound)
+}
+
 // listPatterns returns the patterns whose first burst has the first sighting of sent, and the sum of their likelihoods.
 func (a *analysis) listPatterns(sent *broadcast, burstSizes []int) (patterns []burstPattern, likelihoodSum float64) {
-	if sent.isMerged || len(sent.rounds) == 0 {
+	sightings := sent.listSightings()
+	if sent.isMerged || len(sightings) == 0 {
 		return nil, 0
 	}
-	first, last := sent.rounds[0], sent.rounds[len(sent.rounds)-1]
+	first, last := sightings[0], sightings[len(sightings)-1]
 	pauseRoundCount := uint64(a.countRetryRounds(first)-1) - (first - a.getWindowStart(first))
 	for offset := range uint64(burstSizes[0]) {
 		pattern, start := burstPattern{likelihood: 1}, first-offset
@@ -128,7 +138,7 @@ func (a *analysis) listPatterns(sent *broadcast, burstSizes []int) (patterns []b
 			}
 			end := start + uint64(size)
 			for round := start; round < end; round++ {
-				tree := expectedTree{round, slices.Contains(sent.rounds, round), a.sightingShare}
+				tree := expectedTree{round, slices.Contains(sightings, round), a.sightingShare}
 				if round <= sent.announcedRound && sent.announcedRound < end {
 					tree.copyShare = a.releaseShare // gossip shows the first release
 				}
@@ -136,11 +146,11 @@ func (a *analysis) listPatterns(sent *broadcast, burstSizes []int) (patterns []b
 				pattern.likelihood *= tree.computeLikelihood(a.fanout[0], 1-a.rootDropShare)
 			}
 			start = end + pauseRoundCount
-			laterIndex, _ := slices.BinarySearch(sent.rounds, end)
-			later := sent.rounds[laterIndex:]
+			laterIndex, _ := slices.BinarySearch(sightings, end)
+			later := sightings[laterIndex:]
 			likelihood := pattern.likelihood * max(a.computeWindowLikelihood(later, start), a.computeOverlapLikelihood(later, start))
 			patterns, likelihoodSum = append(patterns, burstPattern{pattern.trees, likelihood}), likelihoodSum+likelihood
-			nextIndex, _ := slices.BinarySearch(sent.rounds, start)
+			nextIndex, _ := slices.BinarySearch(sightings, start)
 			pattern.likelihood *= math.Pow(outlierShare, float64(nextIndex-laterIndex)) // sightings between two bursts
 		}
 	}
@@ -182,7 +192,14 @@ func (a *analysis) addArrivalPattern(total scores, sent *broadcast) {
 		return
 	}
 	a.addDowntime(total, sent)
-	ratioSums := make([]float64, a.peerCount)
+	for peer, ratio := range a.computePatternRatios(patterns, likelihoodSum) {
+		total[peer] += float32(math.Log(ratio))
+	}
+}
+
+// computePatternRatios returns each peer's likelihood ratio for a result of listPatterns.
+func (a *analysis) computePatternRatios(patterns []burstPattern, likelihoodSum float64) []float64 {
+	ratioSums := slices.Repeat([]float64{outlierShare}, a.peerCount)
 	for _, pattern := range patterns {
 		if pattern.likelihood < minPatternShare*likelihoodSum {
 			continue
@@ -198,9 +215,7 @@ func (a *analysis) addArrivalPattern(total scores, sent *broadcast) {
 			ratioSums[peer] += ratio
 		}
 	}
-	for peer, ratio := range ratioSums {
-		total[peer] += float32(math.Log(ratio + outlierShare))
-	}
+	return ratioSums
 }
 
 // listArrivalRatios returns the likelihood ratio of tree by its sender's dropped cells.
