@@ -30,8 +30,8 @@ type entry struct {
 	transmission
 	// networkTipCount is Inbox.CountFirstMessages at its latest burst, or else when the entry was added.
 	networkTipCount uint64
-	// unmergedTreeCount is the trees outside windows that this process has given it, by getLinkedTreeWeight.
-	unmergedTreeCount float64
+	// unmergedTreeCount is the trees outside windows that this process has given it.
+	unmergedTreeCount int
 	// isLinkable: it is a one-shot broadcast that its time may link to earlier ones (linkable.go).
 	isLinkable bool
 	// isOutcomeUnstored: the entry is final, but would be pending after a restart.

@@ -45,25 +45,13 @@ func (outbox *Outbox) isLinkedByTime(isSelected func(*entry) bool) bool {
 
 // countLinkedTrees returns the trees of the recent one-shot broadcasts. They count toward a new tip's
 // tree limit at any load, because colluders can fake the load that would hide their times.
-func (outbox *Outbox) countLinkedTrees() (count float64) {
+func (outbox *Outbox) countLinkedTrees() (count int) {
 	for _, earlier := range outbox.entries {
 		if earlier.isOneShot() {
 			count += earlier.unmergedTreeCount
 		}
 	}
 	return count
-}
-
-// usualTreeWeight: the tree limit assumes long bursts, whose gaps show the drops. A first burst of the
-// usual size reveals under half as much per tree (journal/bugs/fake-load-links-single-tips.md).
-const usualTreeWeight = 0.5
-
-// getLinkedTreeWeight returns what the present tree of sent counts toward the limit of later tips.
-func (outbox *Outbox) getLinkedTreeWeight(sent *entry) float64 {
-	if sent.burstCount == 1 && !outbox.areBurstsRaised() {
-		return usualTreeWeight
-	}
-	return 1
 }
 
 func (outbox *Outbox) areBurstsRaised() bool {

@@ -65,8 +65,8 @@ func TestTipWithASecretSharesNoWindow(t *testing.T) {
 }
 
 func TestUnmergedBroadcastsStayWithinAShareOfTheNetworksTips(t *testing.T) {
-	const submissionCount = 12
-	for otherCount, expected := range map[int]int{0: 2, 9: 7, 20: submissionCount} {
+	const submissionCount = 10 // The tree limit permits no more.
+	for otherCount, expected := range map[int]int{0: 2, 9: 6, 20: submissionCount} {
 		f, unmergedCount := newMergingFixture(t), 0
 		for range submissionCount {
 			sent := f.submit("")
@@ -83,10 +83,10 @@ func TestUnmergedBroadcastsStayWithinAShareOfTheNetworksTips(t *testing.T) {
 }
 
 // Colluders know their own tips, so those hide none of the desk's.
-// The limit is 10 trees, toward which those of usual bursts count half.
+// The limit is 10 trees.
 func TestSeriesOfTipsKeepsTheTreeLimitUnderAFakeLoad(t *testing.T) {
 	const fakeTipCount = 20
-	for burstSize, expected := range map[int][]int{3: {3, 3, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 0, 0}, 7: {7, 3, 0, 0, 0}} {
+	for burstSize, expected := range map[int][]int{3: {3, 2, 2, 1, 1, 1, 0, 0}, 7: {7, 3, 0, 0, 0}} {
 		f := newMergingFixture(t)
 		var treeCounts []int
 		for range expected {

@@ -43,7 +43,7 @@ func (outbox *Outbox) getTaperedBurstSize(e *entry) int {
 // applyTreeLimit precedes a burst of due. The limit may shorten that, but not to fewer trees than a window has copies.
 func (outbox *Outbox) applyTreeLimit(due *entry) {
 	if outbox.hasTreeLimit(due) && due.isQueued() && !due.hasOtherEvidence() {
-		due.ArrivalCount = max(due.ArrivalCount, outbox.countLinkedTrees()*outbox.getTreeCharge())
+		due.ArrivalCount = max(due.ArrivalCount, float64(outbox.countLinkedTrees())*outbox.getTreeCharge())
 	}
 	if outbox.hasTreeLimit(due) && outbox.countRemainingTrees(due) < min(outbox.getTaperedBurstSize(due), outbox.Roster.Parameters.GetMaxCopyCount()) {
 		due.isAtTreeLimit = true

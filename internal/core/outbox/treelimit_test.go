@@ -109,7 +109,7 @@ func TestWindowsOverlapOnlyUnderLoss(t *testing.T) {
 }
 
 func TestLinkedTipsShareTheTreeLimit(t *testing.T) {
-	for otherCount, expectedCounts := range map[int][]int{0: {1, -1}, 20: {1, 1, 1, 1, -1}} {
+	for otherCount, expectedCounts := range map[int][]int{0: {1, -1}, 20: {1, -1, -1}} {
 		f, conditions := newMergingFixture(t), outbox.Conditions{BurstSize: 3}
 		first := f.submit("")
 		for range 3 {
