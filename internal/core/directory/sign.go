@@ -77,14 +77,20 @@ func (g *group) compareWithChain() {
 	}
 }
 
-// publishDrafts signs, and gives the inbox each checkpoint that has a quorum, and then its messages.
+// publishDrafts signs, and gives the inbox each checkpoint that has a quorum, and then its messages. It skips
+// no new height, because an epoch that starts from a later one would need a checkpoint that never gets its quorum.
 func (g *group) publishDrafts() {
 	if g.compareWithChain(); g.failure != nil || g.Inbox.IsRestoring() || g.Inbox.Chain.HasConflict() {
 		return
 	}
+	followsUnpublished := false
 	g.signing.drafts = slices.DeleteFunc(g.signing.drafts, func(d *draft) bool {
 		if !g.isInInbox(d) {
-			if g.collectSignatures(d); !d.isCertified() || g.Inbox.HandleCheckpoint(g.now, d.Checkpoint) != nil {
+			if g.collectSignatures(d); !d.isCertified() && !followsUnpublished && len(d.verified) == g.epoch.GetTerm().GetQuorum() {
+				d.Checkpoint = d.WithSignatures(d.verified)
+			}
+			if !d.isCertified() || g.Inbox.HandleCheckpoint(g.now, d.Checkpoint) != nil {
+				followsUnpublished = d.Height > g.Inbox.Chain.Head().Height
 				return false
 			}
 		}
@@ -137,8 +143,5 @@ func (g *group) collectSignatures(d *draft) {
 			term.VerifySignature(g.network, d.Hash(), received.Signature) {
 			d.verified = append(d.verified, received.Signature)
 		}
-	}
-	if len(d.verified) == term.GetQuorum() {
-		d.Checkpoint = d.WithSignatures(d.verified)
 	}
 }
