@@ -15,7 +15,10 @@ func TestOpenSchedulesKeepThePromises(t *testing.T) {
 		name           string
 		violationCount int
 	}{
-		"framing-keeps-tips-pending.toml": {"framing-keeps-tips-pending", 1},
+		"early-acceptance-after-a-freeze.toml":  {"unconfirmed-time-hastens-acceptance", 1},
+		"early-acceptance-after-a-restart.toml": {"unconfirmed-time-hastens-acceptance", 1},
+		"epoch-needs-withheld-checkpoint.toml":  {"epoch-needs-withheld-checkpoint", 2},
+		"framing-keeps-tips-pending.toml":       {"framing-keeps-tips-pending", 1},
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
