@@ -79,6 +79,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [The CPU cost of a delivery](node-cost.md)
 - [Surviving a flash crowd without slowing a normal day](overload-control.md)
 - [50,000 nodes on real machines](real-machine-scale.md)
+- [The first release on real machines](first-release-on-real-machines.md)
 
 ## Desks, readers and the operator
 

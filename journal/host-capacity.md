@@ -30,7 +30,7 @@ and has neither real delays nor a power cut. By the packet rates above, a host t
 **The first run gave no verdict,** because I released the hosts before I had seen that their records were too large to copy at once. Its faults also came 29 s late. Only one host's samples remain:
 with 5 cores and 45 nodes it received 300 Mbit/s in 40,000 packets a second, and dropped none. Its nodes took 1.7 cores, the tunnel 0.8, other work 1.0 and the hypervisor 0.9. The median host was 87% busy, so the next run needs more cores.
 
-**The second run kept P1, P2 and P5, and missed the 6 s by far.** `docs/scale.md` has its figures. Two causes add up:
+**The second run kept P1, P2 and P5, and missed the 6 s by far.** The p99s of its four phases were 22, 28, 58 and 49 s. Two causes add up:
 
 - **The network is too small for that rate.** A desk sends 13 tips in 2 minutes, which exceeds its [shared tree limit](bugs/fake-load-links-single-tips.md). The simulator gives 3.8 s and 9.2 s for the first phase with the same round trip and loss.
 - **Cells were late.** Hop success was 1.0 before the load, and 0.94 to 0.99 from 10 s on. Four hosts dropped 0.1, 0.3, 1.3 and 4.4% of their cells as late, although the one that I sampled was a third idle.
@@ -87,3 +87,6 @@ The p99 of 10 to 11 s is that of a retry or a window, which desks near their tre
 
 **Question.** Does the p99 fall to the simulator's once there are enough desks for their tree limits, and do the directories and the monitor carry that many members?
 With an MTU of 60,000, 64 members stay below the 20,000 packets a second that a tunnel carried. The 250 hosts with 8 cores that are available thus hold 16,000.
+
+**It did not reach 5 s.** The median host was half idle and the median latency was the simulator's, but the p99 was 9.65 s. The likely cause is the tree limit of the busiest Zipf senders, which was not decomposed.
+After the loss, about 38% of the members were faulty, droppers had 6% of the pools, and hop success stayed at 0.95. Ten tips were then still pending 60 s after the load, which the checker reports under P5.

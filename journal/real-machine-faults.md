@@ -124,7 +124,7 @@ My first guess was the newest commit, which counts only simultaneous holders, to
 for tokens: a restart empties the wallet, a burst without a token is repeated even if its message has spread, and the saturated issuer, with 2 signing cores, served
 requests by chance. The record has no wallet sizes, so this is an inference. Commit 2e71256 [serves the requests in turn](member-floods.md#an-issuer-that-is-slower-than-its-allowance).
 
-On one machine with a slow issuer, the old build again left 13 pending and the new one none in three runs ([table](../docs/fault-testing.md#the-flood-with-a-slow-issuer)). That is weaker than it looks: strict mode
+On one machine with a slow issuer, the old build again left 13 pending and the new one none in three runs ([table](first-release-on-real-machines.md#the-flood-with-a-slow-issuer)). That is weaker than it looks: strict mode
 lapsed for a while in at least two of the three, so they needed fewer tokens. Both builds also failed P1 until the starved reader got a higher priority. By the wallets' model,
 an issuer with 8 batches a second would still exceed the scenario's 100 s.
 
