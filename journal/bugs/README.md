@@ -107,7 +107,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An empty `--idempotency-key` turned idempotency off](empty-key-duplicates-send.md)
 - [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
-- [Open: an epoch starts after heights that had no quorum](epoch-after-an-unsigned-height.md)
+- [An epoch started after heights that had no quorum](epoch-after-an-unsigned-height.md)
 - [An epoch below the nodes' floor reordered a channel and left tips pending](epoch-below-the-floor.md)
 - [Open: an epoch needs a checkpoint that only colluders hold](epoch-needs-withheld-checkpoint.md)
 - [`appoint` right after `recover` stopped the service](epoch-undoes-recovery.md)

@@ -7,3 +7,5 @@ The checker reports no lost tip. An epoch that discards the history should end i
 
 **No fix was tried.** The operator's command checks for holders only up to the replicated position, and believes a relay's claim. The simulator's operator does not check at all.
 Starting from the last replicated checkpoint after a lost quorum would not depend on such claims.
+
+Expected failure: `TestOpenSchedulesKeepThePromises`.

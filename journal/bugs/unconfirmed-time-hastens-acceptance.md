@@ -8,3 +8,5 @@ In 44005043, a node accepted 118 ms early, where the checker allows 100. That wa
 Schedule 44007906 breaks the same invariant, and was not analyzed.
 
 **No fix was tried.** An acceptance could wait for a synchronized clock, but would then stay pending for as long as the relays disagree on the time.
+
+Expected failure: `TestOpenSchedulesKeepThePromises`.
