@@ -113,7 +113,7 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	upgradeOperator("Last")
 
 	// The operator's links stall during the import, and then its node is killed.
-	operator.setFirewall("output", "meta l4proto tcp ct bytes > 100000 drop;")
+	operator.stallImport(relays[:3])
 	operator.waitForOutput("Published epoch", "operator", "directories", "appoint", relays[0].port, relays[1].port, "directory", relays[2].port)
 	status := relays[3].waitForStatus("follows the chain", func(status client.Status) bool { return status.Chain.Height > 1 })
 	if t.Logf("%d tips are listed at the crash", status.Chain.ListedCount); status.Chain.ListedCount >= largeTipCount {
@@ -164,6 +164,16 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 
 // largeTipCount tips fill three batches of the import.
 const largeTipCount = 49
+
+// stallImport lets at most one import batch of 64 KiB reach each of directories, however often the host redials.
+// The quota excludes a connection's first 20,000 bytes, so that the operator's calls succeed.
+func (host *host) stallImport(directories []*host) {
+	var rules strings.Builder
+	for _, directory := range directories {
+		fmt.Fprintf(&rules, "ip daddr %s meta l4proto tcp ct bytes > 20000 quota over 80000 bytes drop; ", directory.primaryIP)
+	}
+	host.setFirewall("output", rules.String()+"meta l4proto tcp ct bytes > 100000 drop;")
+}
 
 func sendLargeTips(desks []*host) (tips []string) {
 	var senders sync.WaitGroup
