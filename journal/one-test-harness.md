@@ -25,9 +25,9 @@ They do check that the tips were requested from the dishonest member.
 One run of 190 scenarios, with a load average of up to 500 on 32 cores, had 9 failures. One was the inbox's order, and two were the scenarios' own, the last two below.
 Five that need idle cores passed unchanged at a load of about 100: `LoadOf80PercentAfterABurst`, `AllLinksStallAt40Percent`, `SlowAndNewDesksAfterAPeak`, `SuccessorsOf6300RemovedTips` and `BackupDuringAKeyFlushAndALaterRestart`.
 `OutageOf10MinutesWithThreeFastFeeds` failed there and in two further runs. In the second, its desks had accepted their backlog, but the harness could not look up 22,000 tips in 30 s, so it now times the last tip of each channel.
-In the third, beside 1,000 other processes, the directories had listed only 11,000 of 25,000 tips after 30 s. It has yet to be repeated on idle cores.
+In the third, beside 1,000 other processes, the directories had listed only 11,000 of 25,000 tips after 30 s. It then passed unchanged on 10 shared cores, with 31,919 accepted tips.
 `30ChosenIDsASecond`, `200OrphansASecond` and `FeedWithSyncsOf250Milliseconds` have also failed on a saturated machine.
-`NeighborsHoldTheExpiredVersion`, which rolls back all directories twice, failed in 1 of 4 runs for an unknown reason: one relay did not fetch a tip that two others held.
+`NeighborsHoldTheExpiredVersion`, which rolls back all directories twice, failed in 1 of 4 runs because one relay did not fetch a tip that two others held. Repeating it found [a bug in the follower](bugs/empty-head-blocks-checkpoints.md).
 
 **Failures that were the tests' own.**
 

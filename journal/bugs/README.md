@@ -104,6 +104,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A snapshot from before the first roster passed for a new network](early-snapshot-refuses-members.md)
 - [After a snapshot from before the first roster, used invitations admitted again](early-snapshot-reuses-invitations.md)
 - ["Edit again" left a confirmed tip in the draft](edit-again-keeps-confirmed-tip.md)
+- [An empty head of an abandoned branch blocked the other branch's checkpoints](empty-head-blocks-checkpoints.md)
 - [An empty `--idempotency-key` turned idempotency off](empty-key-duplicates-send.md)
 - [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)

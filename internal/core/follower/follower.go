@@ -140,12 +140,17 @@ func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoi
 	return ResultIgnored, nil
 }
 
-// isConflicting leaves the heads from before a skip to VerifyAncestors.
+// isConflicting leaves the heads from before a skip to VerifyAncestors, because they may be of an abandoned branch.
 func (follower *Follower) isConflicting(added *chain.Checkpoint) bool {
-	return slices.ContainsFunc(follower.recent, func(known arrival) bool {
-		isOnBranch := known.Listed.First >= follower.unverified.End || &known.Header == follower.head
-		return isOnBranch && known.Epoch == added.Epoch && !canPrecede(known.Checkpoint, added) && !canPrecede(added, known.Checkpoint)
-	})
+	for index, known := range slices.Backward(follower.recent) {
+		if known.Epoch == added.Epoch && !canPrecede(known.Checkpoint, added) && !canPrecede(added, known.Checkpoint) {
+			return true
+		}
+		if follower.unverified.End > 0 && !follower.hasPrevious(index) {
+			break
+		}
+	}
+	return false
 }
 
 // canPrecede reports whether earlier can be later or one of its ancestors. Across missing heights it has only the monotonic fields to compare.

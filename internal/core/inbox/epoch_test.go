@@ -399,3 +399,53 @@ func TestGapOfALossCoversAnEarlierOneThatTheDeskHasMissed(t *testing.T) {
 		t.Errorf("the gap is %+v; expected it to cover %d to %d", gap, firstLostAt, loss.Head.ReplicatedTime)
 	}
 }
+
+// No further head arrives, so the abandoned branch's empty head stays among the recent ones.
+func TestEmptyHeadOfAnAbandonedBranchBlocksNoCheckpoint(t *testing.T) {
+	for _, shape := range [][]int{{0, 1, 0, 0}, {0, 1, 2, 0}} {
+		network := newTestNetwork(t)
+		d, majority := newDeskOf(t, network), chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+		d.listBranch(d.signer, []int{1, 0})
+		d.receive(d.signer.Checkpoints...)
+		abandoned := d.signer.Listed
+		d.add(abandoned...)
+		d.run(time.Second)
+		d.signer = majority
+		d.listBranch(majority, shape)
+		d.run(time.Second)
+		majority.List(d.now.Network)
+		majority.Replicate()
+		d.list()
+		d.fetchBranch(majority)
+		d.assertLog(slices.Concat(abandoned, majority.Listed)...)
+	}
+}
+
+// In a closed hour, no entry of Progress.OpenGaps delays the successor.
+func TestSuccessorAwaitsTheSyncOfTheGapOverItsPredecessor(t *testing.T) {
+	d := newDesk(t)
+	channel := d.newChannel()
+	skipped, successor := channel.Sign(hour-1, "skipped"), channel.Sign(hour, "successor")
+	d.signer.Next.FirstOpenHour = hour
+	d.listBelowFloor(skipped)
+	d.list(successor)
+	d.add(successor)
+	for range 4 {
+		d.tick()
+	}
+	d.assertLog(nil)
+	d.run(time.Second)
+	d.assertLog(nil, nil, successor)
+}
+
+func TestStoredGapsExcludeVoidPositions(t *testing.T) {
+	d := newDesk(t)
+	d.listBelowFloor(d.newChannel().Sign(hour, "void"))
+	if d.run(time.Second); !d.log.StoredProgress().Gaps.Contains(0) {
+		t.Fatal("expected a stored gap over position 0")
+	}
+	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+	if d.run(time.Second); len(d.log.StoredProgress().Gaps) > 0 {
+		t.Errorf("the stored gaps are %v; expected none", d.log.StoredProgress().Gaps)
+	}
+}
