@@ -7,14 +7,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
-	"strings"
+	"sync"
 )
 
 func main() {
@@ -40,23 +42,40 @@ func testMutations(ctx context.Context, names []string) error {
 		return err
 	}
 	tester := newTester(".", fallbackPackages)
-	var problems []error
-	for _, tested := range mutations {
-		failedTests, err := tester.findFailingTests(ctx, tested)
-		switch {
-		case ctx.Err() != nil:
-			return ctx.Err()
+	return checkConcurrently(ctx, mutations, func(tested mutation) error {
+		switch failedTest, err := tester.findFailingTest(ctx, tested); {
 		case err != nil:
 			fmt.Printf("%-24s ERROR\n", tested.Name)
-			problems = append(problems, fmt.Errorf("%s: %w", tested.Name, err))
-		case len(failedTests) == 0:
+			return err
+		case failedTest == "":
 			fmt.Printf("%-24s SURVIVED\n", tested.Name)
-			problems = append(problems, fmt.Errorf("%s: no test fails although %s", tested.Name, tested.Effect))
+			return fmt.Errorf("no test fails although %s", tested.Effect)
+		case failedTest != tested.Test:
+			fmt.Printf("%-24s killed after a search; set test = %q in mutations.toml\n", tested.Name, failedTest)
 		default:
-			fmt.Printf("%-24s killed by %s\n", tested.Name, strings.Join(failedTests, ", "))
+			fmt.Printf("%-24s killed by %s\n", tested.Name, failedTest)
 		}
+		return nil
+	})
+}
+
+// checkConcurrently calls check for each mutation, for at most GOMAXPROCS at a time, and joins the errors.
+func checkConcurrently(ctx context.Context, mutations []mutation, check func(mutation) error) error {
+	var running sync.WaitGroup
+	problems, permits := make([]error, len(mutations)), make(chan struct{}, runtime.GOMAXPROCS(0))
+	for index, tested := range mutations {
+		if permits <- struct{}{}; ctx.Err() != nil {
+			break
+		}
+		running.Go(func() {
+			if err := check(tested); err != nil {
+				problems[index] = fmt.Errorf("%s: %w", tested.Name, err)
+			}
+			<-permits
+		})
 	}
-	return errors.Join(problems...)
+	running.Wait()
+	return cmp.Or(ctx.Err(), errors.Join(problems...))
 }
 
 // testSchedules is testMutations for -schedules.
@@ -66,22 +85,22 @@ func testSchedules(ctx context.Context, names []string) error {
 		return err
 	}
 	tester := newTester(".", nil)
-	var problems []error
-	for _, tested := range slices.DeleteFunc(mutations, func(candidate mutation) bool { return len(candidate.Schedules) == 0 }) {
+	mutations = slices.DeleteFunc(mutations, func(candidate mutation) bool { return len(candidate.Schedules) == 0 })
+	return checkConcurrently(ctx, mutations, func(tested mutation) error {
 		changes, err := selectMutations(append([]string{tested.Name}, tested.Fallbacks...))
 		if err != nil {
 			return err
 		}
 		drifted, err := tester.findDriftedSchedules(ctx, tested, changes[1:])
 		if err != nil {
-			return fmt.Errorf("%s: %w", tested.Name, err)
+			return err
 		}
 		fmt.Printf("%-24s %d of %d schedules fail\n", tested.Name, len(tested.Schedules)-len(drifted), len(tested.Schedules))
 		if len(drifted) > 0 {
-			problems = append(problems, fmt.Errorf("%s: the schedules %q pass although %s; give them seeds that fail", tested.Name, drifted, tested.Effect))
+			return fmt.Errorf("the schedules %q pass although %s; give them seeds that fail", drifted, tested.Effect)
 		}
-	}
-	return errors.Join(problems...)
+		return nil
+	})
 }
 
 func selectMutations(names []string) ([]mutation, error) {

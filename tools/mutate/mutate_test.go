@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -40,7 +39,8 @@ func TestEveryMutationAppliesAndCompiles(t *testing.T) {
 func TestOnlyANewTestFailureKillsAMutant(t *testing.T) {
 	const testSource = `package limit
 		import "testing"
-		func TestLimit(t *testing.T) { if tested != 1 { t.Fail() } }`
+		func TestLimit(t *testing.T) { if tested != 1 { t.Fail() } }
+		func TestSecondLimit(t *testing.T) { TestLimit(t) }`
 	const expectedFailureSource = `package limit
 		import ("errors"; "testing"; "example/internal/testutil/knownbug")
 		func TestOpenBug(t *testing.T) { knownbug.ExpectFailure(t, "open", map[int]error{2: errors.ErrUnsupported}[ignored]) }`
@@ -59,21 +59,20 @@ func TestOnlyANewTestFailureKillsAMutant(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-	for _, test := range []struct {
-		packagePath, pattern, replacement string
-		expectedTests                     []string
-		expectedError                     string
-	}{
-		{"limit", "= 1", "= 0", []string{"TestLimit"}, ""},
-		{"limit", "= 2", "= 0", nil, ""},
-		{"limit", "= 1", "= undefined", nil, "build failed"},
-		{"limit", "= 3", "= 0", nil, "matches 0 times"},
-		{"limit", "const", "var", nil, "matches 2 times"},
-		{"broken", "= 2", "= 0", nil, "without any mutation"},
+	for _, test := range []struct{ packagePath, pattern, replacement, recordedTest, expectedTest, expectedError string }{
+		{"limit", "= 1", "= 0", "", "limit.TestLimit", ""},
+		{"limit", "= 1", "= 0", "limit.TestSecondLimit", "limit.TestSecondLimit", ""},
+		{"limit", "= 1", "= 0", "limit.TestRemoved", "limit.TestLimit", ""},
+		{"limit", "= 2", "= 0", "limit.TestOpenBug", "", ""},
+		{"limit", "= 1", "= undefined", "", "", "build failed"},
+		{"limit", "= 3", "= 0", "", "", "matches 0 times"},
+		{"limit", "const", "var", "", "", "matches 2 times"},
+		{"broken", "= 2", "= 0", "", "", "without any mutation"},
+		{"broken", "= 2", "= 0", "broken.TestLimit", "", "without any mutation"},
 	} {
-		change := mutation{Package: test.packagePath, Pattern: test.pattern, Replacement: test.replacement}
-		actual, err := newTester(directory, nil).findFailingTests(t.Context(), change)
-		if err == nil && (test.expectedError != "" || !slices.Equal(actual, test.expectedTests)) ||
+		change := mutation{Package: test.packagePath, Pattern: test.pattern, Replacement: test.replacement, Test: test.recordedTest}
+		actual, err := newTester(directory, nil).findFailingTest(t.Context(), change)
+		if err == nil && (test.expectedError != "" || actual != test.expectedTest) ||
 			err != nil && (test.expectedError == "" || !strings.Contains(err.Error(), test.expectedError)) {
 			t.Errorf("%+v gave %q and the error %v", test, actual, err)
 		}

@@ -22,6 +22,7 @@ type mutation struct {
 	Package     string   `toml:"package"`
 	Pattern     string   `toml:"pattern"`
 	Replacement string   `toml:"replacement"`
+	Test        string   `toml:"test"`
 	Schedules   []string `toml:"schedules"`
 	Fallbacks   []string `toml:"fallbacks"`
 }

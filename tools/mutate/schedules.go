@@ -16,9 +16,9 @@ const (
 // are disabled. A change of the core can move a schedule off the path on which it once failed.
 func (tester *tester) findDriftedSchedules(ctx context.Context, change mutation, fallbacks []mutation) ([]string, error) {
 	var failedTests []string
-	filter := "-run=^" + scheduleTest + "$/^(" + strings.Join(change.Schedules, "|") + `)\.toml$`
+	selection := testSelection{schedulePackage, "^" + scheduleTest + "$/^(" + strings.Join(change.Schedules, "|") + `)\.toml$`}
 	err := tester.runWithOverlay(append(fallbacks, change), func(overlayPath string) (err error) {
-		failedTests, err = tester.runTests(ctx, schedulePackage, overlayPath, filter)
+		failedTests, err = tester.runTests(ctx, selection, "-overlay="+overlayPath)
 		return err
 	})
 	if err != nil {
@@ -27,5 +27,5 @@ func (tester *tester) findDriftedSchedules(ctx context.Context, change mutation,
 	drifted := slices.DeleteFunc(slices.Clone(change.Schedules), func(name string) bool {
 		return slices.Contains(failedTests, scheduleTest+"/"+name+".toml")
 	})
-	return drifted, tester.checkUnmutated(ctx, schedulePackage, filter)
+	return drifted, tester.checkUnmutated(ctx, selection)
 }

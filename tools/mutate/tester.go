@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
+	"sync"
 )
 
 // fallbackPackages are tested in this order if the mutated package's own tests pass.
@@ -25,34 +27,61 @@ var failurePattern = regexp.MustCompile(`(?m)^(?:\s*--- FAIL: (\S+)|(panic: .*))
 // the resulting failure of that bug's test shows nothing about the mutated mechanism.
 var expectedFailureRemoval = mutation{Package: "internal/testutil/knownbug", Pattern: `func ExpectFailure\(.*\{`, Replacement: "$0 return;"}
 
-// tester runs the tests of one module on its mutants.
+// tester runs the tests of one module on its mutants. It is safe for concurrent use.
 type tester struct {
 	moduleDirectory  string
 	fallbackPackages []string
-	// passingPackages have passed without a mutation. A key is the path followed by the test flag.
-	passingPackages map[string]bool
+	// unmutatedChecks maps a testSelection to the memoized function that runs it without a mutation.
+	unmutatedChecks sync.Map
+}
+
+// testSelection is the tests of one package that match runPattern, as in "go test -run".
+type testSelection struct{ packagePath, runPattern string }
+
+// parseTestName takes the form "PACKAGE.TestName".
+func parseTestName(qualifiedName string) testSelection {
+	packagePath, name, _ := strings.Cut(qualifiedName, ".")
+	return testSelection{packagePath, "^" + name + "$"}
 }
 
 func newTester(moduleDirectory string, fallbackPackages []string) *tester {
-	return &tester{moduleDirectory, fallbackPackages, map[string]bool{}}
+	return &tester{moduleDirectory: moduleDirectory, fallbackPackages: fallbackPackages}
 }
 
-// findFailingTests returns the tests that fail in the first package that detects the mutation. It
-// returns an error if the mutant does not compile, or if that package also fails without it.
-func (tester *tester) findFailingTests(ctx context.Context, change mutation) (failedTests []string, err error) {
-	others := slices.DeleteFunc(slices.Clone(tester.fallbackPackages), func(path string) bool { return path == change.Package })
-	err = tester.runWithOverlay([]mutation{change, expectedFailureRemoval}, func(overlayPath string) (err error) {
-		for _, packagePath := range append([]string{change.Package}, others...) {
-			if failedTests, err = tester.runTests(ctx, packagePath, overlayPath, "-failfast"); err != nil {
+// listSelections returns the tests for change, cheapest first.
+func (tester *tester) listSelections(change mutation) (selections []testSelection) {
+	if change.Test != "" {
+		selections = append(selections, parseTestName(change.Test))
+	}
+	selections = append(selections, testSelection{packagePath: change.Package})
+	for _, packagePath := range tester.fallbackPackages {
+		if packagePath != change.Package {
+			selections = append(selections, testSelection{packagePath: packagePath})
+		}
+	}
+	return selections
+}
+
+// findFailingTest returns the first test that detects the mutation as "PACKAGE.TestName", or "" if none does. It
+// returns an error if the mutant does not compile, or if that test also fails without it.
+func (tester *tester) findFailingTest(ctx context.Context, change mutation) (qualifiedName string, err error) {
+	err = tester.runWithOverlay([]mutation{change, expectedFailureRemoval}, func(overlayPath string) error {
+		for _, selection := range tester.listSelections(change) {
+			failedTests, err := tester.runTests(ctx, selection, "-overlay="+overlayPath, "-failfast")
+			if err != nil {
 				return err
 			}
-			if len(failedTests) > 0 {
-				return tester.checkUnmutated(ctx, packagePath, "-failfast")
+			if len(failedTests) == 0 {
+				continue
 			}
+			if qualifiedName = selection.packagePath + "." + failedTests[0]; !strings.HasPrefix(failedTests[0], "panic: ") {
+				selection = parseTestName(qualifiedName)
+			}
+			return tester.checkUnmutated(ctx, selection)
 		}
 		return nil
 	})
-	return failedTests, err
+	return qualifiedName, err
 }
 
 // runWithOverlay calls run with a temporary overlay of changes, which must apply to different files.
@@ -80,22 +109,21 @@ func (tester *tester) runWithOverlay(changes []mutation, run func(overlayPath st
 	return run(overlayPath)
 }
 
-func (tester *tester) checkUnmutated(ctx context.Context, packagePath, testFlag string) error {
-	if tester.passingPackages[packagePath+testFlag] {
-		return nil
-	}
-	failedTests, err := tester.runTests(ctx, packagePath, "", testFlag)
-	if len(failedTests) > 0 {
-		return fmt.Errorf("%q fail in %s without any mutation", failedTests, packagePath)
-	}
-	tester.passingPackages[packagePath+testFlag] = err == nil
-	return err
+func (tester *tester) checkUnmutated(ctx context.Context, selection testSelection) error {
+	check, _ := tester.unmutatedChecks.LoadOrStore(selection, sync.OnceValue(func() error {
+		failedTests, err := tester.runTests(ctx, selection)
+		if len(failedTests) > 0 {
+			return fmt.Errorf("%q fail in %s without any mutation", failedTests, selection.packagePath)
+		}
+		return err
+	}))
+	return check.(func() error)()
 }
 
-// runTests returns the failed tests of a package. overlayPath is empty for the unchanged source.
-func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath, testFlag string) ([]string, error) {
-	command := exec.CommandContext(ctx, "go", "test", "-vet=off", testFlag, "-timeout=20m",
-		"-overlay="+overlayPath, "./"+packagePath)
+// runTests returns the failed tests of selection, each before its subtests. flags are those of "go test".
+func (tester *tester) runTests(ctx context.Context, selection testSelection, flags ...string) ([]string, error) {
+	arguments := []string{"test", "./" + selection.packagePath, "-vet=off", "-timeout=20m", "-run=" + selection.runPattern}
+	command := exec.CommandContext(ctx, "go", append(arguments, flags...)...)
 	command.Dir = tester.moduleDirectory
 	output, err := command.CombinedOutput()
 	if err == nil {
@@ -107,7 +135,7 @@ func (tester *tester) runTests(ctx context.Context, packagePath, overlayPath, te
 	}
 	// A timeout shows only that some test became slow.
 	if len(failedTests) == 0 || bytes.Contains(output, []byte("panic: test timed out")) {
-		return nil, fmt.Errorf("go test ./%s: %w\n%s", packagePath, err, bytes.TrimSpace(output))
+		return nil, fmt.Errorf("go test ./%s: %w\n%s", selection.packagePath, err, bytes.TrimSpace(output))
 	}
 	return failedTests, nil
 }

@@ -118,6 +118,29 @@ func TestFollowersDeposeALeaderThatOmitsTheirInputs(t *testing.T) {
 	}
 }
 
+func TestInvalidSignaturesOfOneDirectoryDelayNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	for corruptIndex := range 4 {
+		c := newCluster(t, options{directoryCount: 4})
+		corrupt := c.hosts[corruptIndex]
+		for _, h := range c.hosts {
+			h.syncDelay = 200 * time.Millisecond
+		}
+		corrupt.syncDelay = 0 // Its signatures arrive first.
+		c.filter = func(from, to *host, payload []byte) []byte {
+			switch _, _, isSignature := directory.ParseSignature(payload); {
+			case isSignature && to == corrupt:
+				return nil
+			case isSignature && from == corrupt:
+				payload = slices.Clone(payload)
+				payload[len(payload)-1] ^= 1
+			}
+			return payload
+		}
+		c.awaitReplicated(10*time.Second, c.broadcastTips(1)...)
+	}
+}
+
 func TestFollowersDeposeALeaderWhoseDiskHangs(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, options{directoryCount: 4})

@@ -4,10 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
 	"treecast/internal/lab/memorylog"
 	"treecast/internal/testutil/rostertest"
 )
@@ -33,5 +36,19 @@ func TestBurstThatHasBegunWaitsWhileTheRosterIsStale(t *testing.T) {
 	}
 	if err := node.HandleRoster(now.Add(localActivationDelay), next, headerCipher); err != nil || node.takeContent(relay.Offer{ReleaseAt: now, Turn: 3}).Message == nil {
 		t.Errorf("got %v or cover; expected the second attempt under the new roster", err)
+	}
+}
+
+func TestNodeStartsNoEarlierThanAnActivationThatItsLogHasPassed(t *testing.T) {
+	network, reachedTime, log := rostertest.NewNetwork(t, 4, nil), clock.Network(500_000*time.Hour), memorylog.New(0)
+	active := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.ActivationRound = schedule.NewTimetable(header.Parameters).GetRound(reachedTime.Add(-time.Hour))
+		return members
+	})
+	log.SetProgress(&inbox.Progress{CompleteUntil: reachedTime}, true)
+	log.Sync()
+	config := Config{Roster: active, HeaderCipher: onion.NewHeaderCipher(active, network.Keys[0].Onion), Log: log, UploadMbitPerSecond: 20}
+	if actual := New(config, clock.Local(reachedTime.Add(-24*time.Hour))).now.Network; actual != active.GetActivation() {
+		t.Errorf("network time starts at %d; expected the activation at %d", actual, active.GetActivation())
 	}
 }

@@ -41,7 +41,8 @@ func TestEndOfAGapAllowsOnlyForThePlannedClockErrors(t *testing.T) {
 func TestProbeOfAnOvertakenOrderIsNoCopy(t *testing.T) {
 	for round, expectedCount := range map[uint64]int{7: 1, 8: 2, 9: 1} {
 		sender := &peer{}
-		sender.emission.orderedRounds[7], sender.emission.orderedRounds[9] = 7, 9
+		orderedRounds := sender.emission.orderedRounds[:]
+		orderedRounds[7%len(orderedRounds)], orderedRounds[9%len(orderedRounds)] = 7, 9
 		sender.countRootCell(&wire.Cell{Round: round})
 		if sender.countRootCell(&wire.Cell{Round: round}); sender.emission.maxCellCount != expectedCount {
 			t.Errorf("two cells of round %d count as %d copies; expected %d", round, sender.emission.maxCellCount, expectedCount)
