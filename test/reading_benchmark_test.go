@@ -149,7 +149,9 @@ func benchmarkReading(b *testing.B, messageCount, payloadSize int) {
 		{"Tail", messageCount, func() (int, error) { return runCommand("tail") }},
 		{"TailJSON", messageCount, func() (int, error) { return runCommand("tail", "--json") }},
 		{"SearchText", 1, func() (int, error) { return countMatches(client.Filter{Text: strings.ToUpper(oldestPrefix)}, 2) }},
-		{"SearchCommand", 1, func() (int, error) { return runCommand("search", `("harbor ledger" OR dredging) NOT football`) }},
+		{"SearchBoolean", 1, func() (int, error) {
+			return countMatches(client.Filter{Match: `("harbor ledger" OR dredging) NOT football`}, 2)
+		}},
 		{"SearchFirstPage", 100, func() (int, error) {
 			return countMatches(client.Filter{Match: `"city council" water NOT football`}, 100)
 		}},
