@@ -77,6 +77,8 @@ The [bugs](bugs/README.md) have an index of their own.
 - [GossipSub's cheapest settings](gossipsub-settings.md)
 - [Bounding one member's flood without learning who sends](member-floods.md)
 - [The CPU cost of a delivery](node-cost.md)
+- [Cost and latency against earlier versions](cost-by-version.md)
+- [Earlier measurements of a node's cost](earlier-costs.md)
 - [Surviving a flash crowd without slowing a normal day](overload-control.md)
 - [50,000 nodes on real machines](real-machine-scale.md)
 - [The first release on real machines](first-release-on-real-machines.md)

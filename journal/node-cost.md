@@ -2,7 +2,7 @@
 
 **Problem.** A delivery should cost at most a fifth of GossipSub's, which takes about 900 µs on the benchmark machine.
 The [baseline](baseline.md) needed 26 of 32 cores for 300 nodes. A profile showed signatures at 23%, the Go runtime's
-monitor thread at 19%, and 1,000 context switches per node and second. `docs/performance.md` has the roofline and the
+monitor thread at 19%, and 1,000 context switches per node and second. `docs/performance.md` has the
 current figures.
 
 **Method.** Variants ran side by side on disjoint cores of a 32-core virtual machine, and the cores rotated between
@@ -223,6 +223,6 @@ A directory's PSS was 33 to 38 MiB, of which 7 MiB were pages of its mapped data
 
 ## What remains
 
-`docs/performance.md` has the roofline of about 35 µs. Outside the onion no function has over 5% of the profile. The onion is 14% of a loaded node and 37% of an idle one, and
+[The roofline](earlier-costs.md#cost-at-the-peak-rate) is about 35 µs. Outside the onion no function has over 5% of the profile. The onion is 14% of a loaded node and 37% of an idle one, and
 code for AVX-512 IFMA would be faster, but I know of no well-kept Go library that has it. No run has lasted a day. By then the key filters, the history of mixed cells and the set of renewed tips
 add about 12 MiB to the live heap, so a relay among 50,000 members would probably exceed 40 MiB at a steady peak.

@@ -4,7 +4,7 @@
 
 At 200 tips a second, a tip left the inbox's list in 1.1 s and the log in 80 minutes. Search had only words, missed "São Paulo" for `sao paulo`, and went stale
 without a sign. The targets, on a log of a million tips: a lookup in 10 ms, the first page of a search in 200 ms, and 100 watches in 2% of a core.
-[Performance](../docs/performance.md#searches-lookups-and-watches) has the results. All figures here are from a 32-core Xeon at a load average of 25 to 80.
+[Another entry](earlier-costs.md#searches-lookups-and-watches) has the results. All figures here are from a 32-core Xeon at a load average of 25 to 80.
 
 ## Options
 

@@ -21,7 +21,7 @@ documentation. The 200 queries were those of `BenchmarkSearch`. The table has th
 | Posting lists of packed 4-grams, words and word pairs (chosen) | 1,393 | 100 | 295 | 0 |
 
 The others were only counted, without provisions for short terms or phrases, while the chosen keys were tuned on these queries.
-[Performance](../docs/performance.md#searches-lookups-and-watches) has the times for other queries. FTS5 of SQLite 3.40.1 took 739 µs per tip to build, against 70 to 76 µs. With positions, which make it exact,
+[Another entry](earlier-costs.md#searches-lookups-and-watches) has the times for other queries. FTS5 of SQLite 3.40.1 took 739 µs per tip to build, against 70 to 76 µs. With positions, which make it exact,
 it took 1,044 µs and 5,224 bytes. No Go library was measured.
 
 A packed 4-gram sorts by its first character, so a shorter term is a range of keys. Blocks of at most 512 tips are sorted in 4 MiB and never merged.
