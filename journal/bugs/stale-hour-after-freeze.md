@@ -4,15 +4,14 @@ A random fault schedule found it, and the protocol's description listed it as a 
 
 **Cause.** A virtual machine can resume with both clocks stopped. The node's proof of network time then looks recent for another 2 s.
 
-**First fix.** From 1,000 members on, the daemon passed an anonymous submission to the core only after most of a later batch of probes had confirmed the time.
-It waited for the regular batch, because an extra one would show the submission. The simulator did not model that wait. On real machines with round trips of 80 ms,
-a receipt took 0.43 s at the median and 1.1 s at p99, which every tip's latency included.
+**Fix.** From 1,000 members on, the daemon passes an anonymous submission to the core only after most of a later batch of probes has confirmed the time. After 4 s without
+that, it answers busy. It waits for the regular batch, because an extra one would show the submission. Smaller networks and feeds hide no sender, and do not wait.
 
-**Present fix.** [Renewal](../signed-hour.md) came later, and made the wait unnecessary, so it is gone. A node with an old time builds trees for old rounds, whose cells the first honest relay drops.
-Once the node has the right time, the tip's hour has passed, so it is deferred and renewed like a tip that was submitted just before the freeze.
-After 60 hours, that alone made the tip fail, because it counted as sent. A node whose probes are answered only with another time therefore counts as cut off, and its cells as unsent.
+**Tests.** `TestSubmissionIsSignedOnlyAfterLaterProbesHaveConfirmedTheTime` and `TestNoBatchConfirmsTheTimeAfterAFreezeOfBothClocks`.
 
-**Cost.** That applies to a tip from the first 2 s after such a freeze. It is deferred instead of being refused as busy.
-Aligning the probes with the rounds would have kept the wait and saved only about 0.13 s, by calculation.
+**Cost.** On real machines with round trips of 80 ms, a receipt took 0.43 s at the median and 1.1 s at p99, against 0.01 s without the wait. The simulator does not model it.
 
-**Test.** `TestTipSubmittedRightAfterAFreezeOfBothClocksSpreadsOnlyRenewed`, which fails without either rule.
+**A failed removal.** I expected [renewal](../signed-hour.md) to make the wait unnecessary, because honest relays drop the cells of old rounds. Commit 5ae0cee9 removed it, and the runs with 5,000 to 16,000 real nodes lacked it.
+With one frozen peer of 20 that held, once a node whose probes get only another time counted as cut off (`TestTipSubmittedRightAfterAFreezeOfBothClocksSpreadsOnlyRenewed`).
+A model's review then froze two peers for 60 hours. A tip failed with 4 of 8 seeds, and one with the old hour spread through a tree of one layer. So the wait is back.
+Aligning the probes with the rounds would save about 0.13 s of it, by calculation.

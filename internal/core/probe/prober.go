@@ -50,12 +50,13 @@ type Config struct {
 // Prober sends and answers probes.
 type Prober struct {
 	Config
-	startedAt      clock.Local
-	nextBatchAt    clock.Local
-	batches        []*batch // oldest first
-	majority       majorityTest
-	proof          majorityProof
-	reachableShare float64
+	startedAt       clock.Local
+	nextBatchAt     clock.Local
+	batches         []*batch // oldest first
+	majority        majorityTest
+	proof           majorityProof
+	reachableShare  float64
+	timeConfirmedAt clock.Local
 	// lateReplies has one bit for each of the latest replies to a survey.
 	lateReplies uint64
 	// hasMinoritySamples: the clock may follow a minority, in which liars or wrong
@@ -121,6 +122,9 @@ func (prober *Prober) IsMajorityUnproven(now clock.Local) bool {
 // IsTimeProven reports whether the probes have proven, at some moment, that a majority has
 // this node's network time.
 func (prober *Prober) IsTimeProven() bool { return prober.proof.provenAt != 0 }
+
+// GetTimeConfirmedAt returns when the latest batch was sent of which over half was answered with this node's time.
+func (prober *Prober) GetTimeConfirmedAt() clock.Local { return prober.timeConfirmedAt }
 
 // HandleWallClockStep discards all evidence but the majority score, and surveys as fast as at a start.
 func (prober *Prober) HandleWallClockStep(now clock.Local, step time.Duration) {
@@ -204,6 +208,9 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 			prober.Clock.AddSample(sentAt, now, reply.Time)
 			prober.RecordFloodReport(reply.Flood)
 			prober.recordRoundTrip(now.Sub(sentAt))
+		}
+		if 2*open.answeredCount > open.size {
+			prober.timeConfirmedAt = max(prober.timeConfirmedAt, open.sentAt)
 		}
 		if prober.Counters.Increment(counter.ProbeAnswered); len(open.unanswered) == 0 {
 			prober.closeBatches(now)

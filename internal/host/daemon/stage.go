@@ -11,13 +11,18 @@ import (
 // stageInOrder passes submission to the core after the earlier ones of its channel, and repeats that while the
 // node is starting. It has no context, because closing a connection does not cancel its broadcast.
 func (backend *backend) stageInOrder(submission outbox.Submission, storeDeadline time.Time) (outbox.Receipt, chan outbox.Receipt, error) {
+	var requestedAt clock.Local
+	_ = backend.callCore(func(now clock.Local) error { // stageSubmission has the same error.
+		requestedAt = now
+		return nil
+	})
 	// A draft has read the log, which the start completes. So it awaits neither the start nor a submission that does.
 	isDraft := submission.EncodePayload != nil
 	if !submission.IsLookup {
 		defer backend.waitForTurn(turnQueue{submission.Channel, isDraft})()
 	}
 	for {
-		receipt, updates, err := backend.stageSubmission(submission, storeDeadline)
+		receipt, updates, err := backend.stageSubmission(submission, requestedAt, storeDeadline)
 		busyErr, isBusy := errors.AsType[*outbox.BusyError](err)
 		if !isBusy || !busyErr.IsStarting || isDraft {
 			return receipt, updates, err
@@ -45,13 +50,17 @@ func (backend *backend) waitForTurn(queue turnQueue) (endTurn func()) {
 
 // stageSubmission makes one call of the core. updates gets the later states of the receipt.
 func (backend *backend) stageSubmission(
-	submission outbox.Submission, storeDeadline time.Time,
+	submission outbox.Submission, requestedAt clock.Local, storeDeadline time.Time,
 ) (receipt outbox.Receipt, updates chan outbox.Receipt, err error) {
+	driver, isTimeConfirmed := backend.driver, backend.confirmTime(submission, requestedAt)
 	err = backend.callCore(func(now clock.Local) (err error) {
 		// The check is under the driver's mutex, so that no key is erased between it and the lookup.
-		submission.IsLookup = submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
-		if receipt, err = backend.driver.core.Submit(now, submission); err == nil {
-			updates = backend.driver.watchers.add(receipt.ID)
+		isLookup := submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
+		submission.IsLookup = isLookup || !isTimeConfirmed
+		if receipt, err = driver.core.Submit(now, submission); err == nil {
+			updates = driver.watchers.add(receipt.ID)
+		} else if errors.Is(err, outbox.ErrUnknownKey) && !isLookup {
+			err = errTimeUnconfirmed
 		}
 		return backend.addCause(now, err)
 	})
