@@ -50,6 +50,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Counting root copies, and searching for leaks](root-copies-and-leak-search.md)
 - [The signed hour](signed-hour.md)
 - [A hard tree limit, and bursts of windows](tree-limit-and-window-bursts.md)
+- [Simulated results before the shared tree limit](earlier-results.md)
 - [An independent review of the merging tree](tree-review.md)
 - [Tree shape, batch size and burst policy](tree-shape.md)
 
