@@ -108,6 +108,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Excluding relays by their disputes](disputes.md)
 - [How many nodes a real host carries](host-capacity.md)
 - [One harness for real processes](one-test-harness.md)
+- [An independent check of the promises](final-promise-check.md)
 - [Open leads](open-leads.md)
 - [Five random schedules that failed at the second release](open-schedules.md)
 - [Random fault schedules](random-fault-schedules.md)
