@@ -76,6 +76,29 @@ passed with their mechanism disabled. The second needs it with seed 2, but three
 | A disk loss excuses a pending tip only from its storage on, not its submission | Stricter, and may be ported |
 | Missing host records make a run inconclusive; separate latency for senders that were not cut off | They remove no check |
 
+## A later review of five changes
+
+This is also the review of a model that wrote none of them. It tightened no check.
+
+| Change | Verdict |
+|---|---|
+| A history replaces the wait for probes and its two tests (5ae0cee9, 7221e1c6) | **Weaker.** cb444ef0 restored [the wait](bugs/stale-hour-after-freeze.md) and the tests. The history fails without renewal or without 7221e1c6, but passes without the hold after an outage |
+| A new head excuses an acceptance in a minority (ff2562f7) | Looser in one respect, by reading: any new head excuses a late report of a true acceptance. A tip that was submitted in the minority, or that most relays lacked at the cut, gets no such excuse |
+| The upgrade test stalls its import with a quota (6ebd8403) | As strict, by reading. It still fails if the import ends before the crash |
+| No checkpoint is compared with heads from before a skip (602112fd) | Sound by reading: the newest head is always compared. Its test fails with the earlier code |
+| A benchmark searches through the client (7e8b3821) | It expects the same count, but no longer times the command. Read only |
+
+Without the wait, 20 simulated peers each submitted a tip just after a freeze of 60 hours. One reply with the old time makes a tip count as sent, so that it cannot be renewed.
+
+| Frozen peers | Seeds of 8 with a failed tip | If one relay echoes the old time |
+|---|---|---|
+| 1 | 0 | 4 |
+| 2 | 4 | 6 |
+| 2, with three layers instead of one | 8 | Not run |
+
+With two frozen peers and one layer, one seed also spread a tip with the old hour, which points to its sender. The checker reported no violation in any of these runs.
+The simulator omits the wait, so they were not repeated with it.
+
 ## Still unchecked
 
 - A needless gap is no violation with a retention limit or after many lost logs, which is 484 schedules of the sample, nor after a suspension that lets messages expire. The last two also excuse failures.
