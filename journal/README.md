@@ -115,6 +115,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Faults on real machines](real-machine-faults.md)
 - [Review of loosened checks](review-of-loosened-checks.md)
 - [Recovering tips that strict mode refused](review-of-refusals.md)
+- [A model's review of the manual](review-of-the-manual.md)
 - [Review of the tests and promises from 2fe676c5 to e344a0b2](review-of-the-branch-tests.md)
 - [Review of the tests that checkpoints changed](review-of-the-checkpoints-tests.md)
 - [Review of the tests that the new trees changed](review-of-the-trees-tests.md)
