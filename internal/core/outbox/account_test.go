@@ -186,7 +186,7 @@ func TestExhaustedBudgetStaysExhausted(t *testing.T) {
 		f.HandleWritten(f.getTime().Local, false)
 	}
 	for name, exhaust := range map[string]func(f *fixture, charge func()){
-		"restart":      func(f *fixture, charge func()) { charge(); f.store(); f.restart() },
+		"restart":      func(f *fixture, charge func()) { charge(); f.runUntil(f.round + 1); f.restart() },
 		"failed write": func(f *fixture, charge func()) { charge(); failWrite(f) },
 		"failed write and restart": func(f *fixture, charge func()) {
 			charge()

@@ -68,6 +68,4 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 			}
 		}
 	}
-	// The first burst needs no write of its own, because RecordEmission causes one.
-	outbox.writer.isDirty = outbox.writer.isDirty || sent.burstCount > 1 || !sent.Renewal.IsUnsent
 }

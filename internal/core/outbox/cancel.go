@@ -28,6 +28,7 @@ func (outbox *Outbox) CancelBroadcast(id message.ID) error {
 	outbox.endChannel(cancelled.Receipt.Tag, endCancelled)
 	cancelled.Receipt.Remaining = 0
 	outbox.finishBroadcast(cancelled, StateCancelled)
+	outbox.RequestWrite()
 	return nil
 }
 

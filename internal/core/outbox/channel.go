@@ -127,7 +127,7 @@ func (outbox *Outbox) checkChannel(submission Submission, channel Channel, exist
 func (outbox *Outbox) confirmRefusal(submission Submission, refusal error) error {
 	stored, exists := outbox.writer.stored.findNamedChannel(submission.Channel)
 	if outbox.checkChannel(submission, stored, exists) == nil {
-		return &BusyError{Reason: "an earlier request for this channel is still being stored", RetryAfter: writeRetryDelay}
+		return &BusyError{Reason: "an earlier request for this channel is still being stored", RetryAfter: WriteInterval}
 	}
 	return refusal
 }
@@ -150,9 +150,7 @@ func (outbox *Outbox) amendChannel(tag message.Tag, change func(*Channel)) {
 	w := &outbox.writer
 	for _, channels := range [][]Channel{outbox.channels, w.stored.channels, w.outstanding.channels} {
 		if index := findTag(channels, tag); index >= 0 {
-			previous := channels[index]
 			change(&channels[index])
-			w.isDirty = w.isDirty || previous.hasKey() && channels[index] != previous
 		}
 	}
 }

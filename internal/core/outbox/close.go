@@ -72,7 +72,8 @@ func (outbox *Outbox) CloseChannel(name string) (ClosureID, error) {
 	} else {
 		return closure.ID, w.repeatClosure(closure)
 	}
-	w.closures, w.isDirty = append(w.closures, closure), true
+	w.closures = append(w.closures, closure)
+	outbox.RequestWrite()
 	return closure.ID, nil
 }
 

@@ -115,6 +115,6 @@ func TestLowerLengthLimitErasesAChannel(t *testing.T) {
 	f.SetRoster(rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
 		parameters.MaxChannelLength = 1
 	}).Roster)
-	f.store()
+	f.runUntil(1)
 	f.assertOnlyDigest(f.stored.Channels[0])
 }

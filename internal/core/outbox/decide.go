@@ -34,7 +34,7 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 	outbox.recordUptime(now.Network)
 	outbox.followChain(now)
 	outbox.advanceChannelCheck(now)
-	outbox.requestPeriodicWrite(now.Local)
+	outbox.writer.scheduleWrite(now.Network)
 	predecessors := map[message.Tag]*entry{}
 	for _, pending := range outbox.entries {
 		if pending.Receipt.State != StatePending {

@@ -67,9 +67,7 @@ func (outbox *Outbox) updateHoldInterval(now clock.Network, isReady, hasResumed 
 	case isReady && now.Sub(max(interval.From, getSigningTime(outbox.Inbox.Chain.Head()))) > maxUndatedUptime:
 		interval.consumeUntil(now)
 	}
-	if interval != outbox.holdInterval {
-		outbox.holdInterval, outbox.writer.isDirty = interval, true
-	}
+	outbox.holdInterval = interval
 }
 
 // holdAfterOutage acts when the node is ready again after a start, a pause or any other outage. It precedes recordUptime.

@@ -154,14 +154,13 @@ func (outbox *Outbox) finishBroadcast(finished *entry, state State) {
 	finished.Receipt.State, finished.isOutcomeUnstored, finished.transmission = state, true, transmission{}
 	finished.Message, finished.SubmittedAt, finished.Renewal, finished.Search, finished.ArrivalCount = nil, 0, Renewal{}, Search{}, 0
 	finished.IsLinked, finished.IsCancellable = false, false
-	outbox.RequestWrite()
 }
 
 // forgetReceipts erases the receipts whose lifetime has ended.
 func (outbox *Outbox) forgetReceipts(now clock.Local) {
 	outbox.deleteEntries(func(e *entry) bool { return e.getReportedState() > StatePending && now >= e.forgetAt })
 	if len(outbox.restoredSealed) > 0 && now >= outbox.forgetSealedAt {
-		outbox.restoredSealed, outbox.writer.isDirty = nil, true
+		outbox.restoredSealed = nil
 	}
 }
 

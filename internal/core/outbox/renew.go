@@ -121,7 +121,7 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 		if waiting.Renewal.IsUnsent {
 			waiting.SubmittedAt, waiting.Renewal.FirstHour = now, hour
 		}
-		waiting.isRenewalUnstored, outbox.writer.isDirty, predecessor = true, true, renewed.Reference()
+		waiting.isRenewalUnstored, predecessor = true, renewed.Reference()
 		outbox.amendChannel(tag, func(channel *Channel) {
 			if channel.Last.Digest == predecessor.Digest {
 				channel.Last = predecessor
@@ -149,13 +149,13 @@ func (outbox *Outbox) RecordEmission(now clock.Local, sent *message.Message) {
 
 func (outbox *Outbox) markSent(now clock.Local, sent *entry) {
 	if sent.Renewal.IsUnsent {
-		sent.Renewal.IsUnsent, sent.firstSentAt, outbox.writer.isDirty = false, now, true
+		sent.Renewal.IsUnsent, sent.firstSentAt = false, now
 	}
 }
 
 // reviewEmissions takes the cells of pending not to have left if the node has been cut off since before the first.
 func (outbox *Outbox) reviewEmissions(pending *entry) {
 	if !outbox.conditions.isReady() && outbox.conditions.LastReplyAt < pending.firstSentAt {
-		pending.Renewal.IsUnsent, pending.firstSentAt, outbox.writer.isDirty = true, 0, true
+		pending.Renewal.IsUnsent, pending.firstSentAt = true, 0
 	}
 }

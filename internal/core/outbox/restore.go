@@ -104,7 +104,7 @@ func (outbox *Outbox) advanceChannelCheck(now clock.Instant) {
 	}
 	outbox.detectPooledForks()
 	outbox.extendRestartOutage(now)
-	check.isFinished, outbox.writer.isDirty = true, true
+	check.isFinished = true
 }
 
 // areVerdictsCurrent reports whether the directories run, and have listed the log of an earlier release.

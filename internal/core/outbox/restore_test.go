@@ -140,7 +140,7 @@ func TestSnapshotOfTheFirstFileVersionResumes(t *testing.T) {
 	f.stored.CurrentUntil = 0
 	f.stored.Channels = append(f.stored.Channels, outbox.Channel{Name: "old", Last: message.Reference{Sequence: 32}})
 	f.restart()
-	f.store()
+	f.runUntil(f.round + 1)
 	f.assertOnlyDigest(f.stored.Channels[1])
 	f.assertRefused(outbox.Submission{Payload: tip, Channel: "old"}, outbox.ErrChannelExhausted)
 	f.catchUp()

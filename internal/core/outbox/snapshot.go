@@ -1,31 +1,22 @@
 package outbox
 
 import (
-	"slices"
 	"time"
 
-	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
-const (
-	// writeRetryDelay is the pause after a failed write that no submission waits for.
-	writeRetryDelay = time.Second
-	// scanWriteInterval bounds the part of the chain that a start has to search again.
-	scanWriteInterval = 10 * time.Second
-	// uptimeWriteInterval applies while a channel can be charged for an outage, whose start a crash blurs by this much.
-	uptimeWriteInterval = time.Second
-)
+// WriteInterval is the period, in network time, at which every node writes its outbox, whatever that holds. Others can time
+// a node's work, and can compute when a broadcast leaves or is accepted, so only a client's request may cause a further write.
+const WriteInterval = time.Second
 
 // writer tracks the one snapshot write that may be outstanding.
 type writer struct {
-	isDirty     bool
-	retryAt     clock.Local
+	isDue       bool
 	outstanding write
-	// takenAt and scannedEnd are those of the latest write.
-	takenAt    clock.Local
-	scannedEnd chain.Position
+	// intervalIndex counts the WriteIntervals up to the last Tick.
+	intervalIndex int64
 	// stored is what a failed write returns the channels to.
 	stored channelTable
 	// closures await the next write.
@@ -41,35 +32,29 @@ type write struct {
 	closures       []stagedClosure
 }
 
-// RequestWrite makes a write due, even during writeRetryDelay.
-func (outbox *Outbox) RequestWrite() { outbox.writer.isDirty, outbox.writer.retryAt = true, 0 }
+// RequestWrite makes a write due before the next scheduled one. Only a client's request or a stop may cause that.
+func (outbox *Outbox) RequestWrite() { outbox.writer.isDue = true }
 
-// requestPeriodicWrite keeps the stored time and positions recent.
-func (outbox *Outbox) requestPeriodicWrite(now clock.Local) {
-	w := &outbox.writer
-	age := now.Sub(w.takenAt) + deadlineTolerance
-	if age < uptimeWriteInterval || !outbox.conditions.isReady() || outbox.isIdle() {
-		return
-	}
-	isChargeable := outbox.Roster.IsLarge() && slices.ContainsFunc(outbox.channels, func(channel Channel) bool { return channel.hasKey() && !channel.IsUnlimited })
-	w.isDirty = w.isDirty || isChargeable || age >= scanWriteInterval && w.scannedEnd != outbox.scanner.channelsScannedEnd
+// scheduleWrite makes a write due at the start of each WriteInterval. All nodes share its phase, which the report of an outcome shows.
+func (w *writer) scheduleWrite(now clock.Network) {
+	index := int64(now.Sub(0) / WriteInterval)
+	w.isDue, w.intervalIndex = w.isDue || index != w.intervalIndex, index
 }
 
 // TakeWrite returns the snapshot to store, or nil if none is due. Call it after every event.
-func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
+func (outbox *Outbox) TakeWrite(clock.Local) *Snapshot {
 	w := &outbox.writer
-	if !w.isDirty || w.outstanding.snapshot != nil || now < w.retryAt && !slices.ContainsFunc(outbox.entries, (*entry).isStoring) {
+	if !w.isDue || w.outstanding.snapshot != nil {
 		return nil
 	}
 	outbox.eraseExhaustedChannels()
-	w.takenAt, w.scannedEnd = now, outbox.scanner.channelsScannedEnd
 	snapshot := &Snapshot{
 		Channels: outbox.listDurableChannels(), Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed, ExhaustedNames: outbox.exhaustedNames,
 		Outages: outbox.selectDurableOutages(outbox.uptime.outages), ShortOutages: outbox.selectDurableOutages(outbox.uptime.shortOutages),
 		HoldInterval: outbox.holdInterval,
 	}
 	if !outbox.isIdle() { // Otherwise these would show when the last broadcast was accepted.
-		snapshot.CurrentUntil, snapshot.Epoch, snapshot.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, w.scannedEnd
+		snapshot.CurrentUntil, snapshot.Epoch, snapshot.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, outbox.scanner.channelsScannedEnd
 	}
 	w.outstanding, w.closures = write{snapshot: snapshot, channelTable: outbox.cloneTable(), closures: w.closures}, nil
 	for _, included := range outbox.entries {
@@ -79,7 +64,7 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 			w.outstanding.final = append(w.outstanding.final, included)
 		}
 	}
-	w.isDirty = false
+	w.isDue = false
 	return snapshot
 }
 
@@ -137,8 +122,9 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			return true
 		})
 		// A write without new records may use the disk's reserve, so refusals must not postpone it.
-		if w.isDirty = true; len(w.outstanding.storing) == 0 {
-			w.retryAt = now.Add(writeRetryDelay)
+		if len(w.outstanding.storing) > 0 {
+			outbox.RequestWrite()
+		} else {
 			outbox.undoAcceptances()
 		}
 		w.outstanding.closures, w.closures = append(w.outstanding.closures, w.closures...), nil

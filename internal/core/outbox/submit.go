@@ -77,7 +77,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
 	outbox.addEntry(&entry{Record: record, transmission: transmission{phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: outbox.conditions.AdmissionProbability}})
-	outbox.writer.isDirty = true
+	outbox.RequestWrite()
 	return record.Receipt, nil
 }
 

@@ -276,7 +276,7 @@ func TestWriteWithAnUnknownOutcomeIsRepeatedUntilItSucceeds(t *testing.T) {
 		ctx, backend, _ := startBackend(t, fmt.Errorf("sync: %w", store.ErrOutcomeUnknown))
 		start := time.Now()
 		receipt, err := backend.Submit(ctx, submission, time.Time{}, 0)
-		if err != nil || receipt.State != outbox.StatePending || time.Since(start) != faultDuration+outboxRetryDelay {
+		if err != nil || receipt.State != outbox.StatePending || time.Since(start) != faultDuration+outbox.WriteInterval {
 			t.Errorf("got %v, %v after %v; expected pending just after the fault", receipt.State, err, time.Since(start))
 		}
 	})

@@ -8,11 +8,11 @@ import (
 	"treecast/internal/core/token"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
+	"treecast/internal/host/tuning"
 )
 
-// issuingScheme gives a node all processors once it signs tokens, which only the
-// directory does. On a node's single processor, signing would keep the core from
-// reading heartbeats, and the monitor would report the relays as offline.
+// issuingScheme gives a node all cores once it signs tokens, which only the
+// directory does. Signing takes half of them.
 type issuingScheme struct {
 	token.Scheme
 	once sync.Once
@@ -21,7 +21,7 @@ type issuingScheme struct {
 func (scheme *issuingScheme) StartSigning(key *roster.TokenKey, blinded *wire.TokenBlocks) func() (*wire.TokenBlocks, bool) {
 	scheme.once.Do(func() {
 		if os.Getenv("GOMAXPROCS") == "" {
-			runtime.SetDefaultGOMAXPROCS()
+			runtime.GOMAXPROCS(max(runtime.NumCPU(), tuning.ProcessorCount))
 		}
 	})
 	return scheme.Scheme.StartSigning(key, blinded)

@@ -5,13 +5,13 @@ import (
 	"testing"
 
 	"treecast/internal/format/wire"
+	"treecast/internal/host/tuning"
 	"treecast/internal/lab/fasttoken"
 )
 
 func TestSigningAddsProcessorsUnlessTheyAreSet(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	runtime.SetDefaultGOMAXPROCS()
-	for variable, expected := range map[string]int{"": runtime.GOMAXPROCS(0), "1": 1} {
+	for variable, expected := range map[string]int{"": max(runtime.NumCPU(), tuning.ProcessorCount), "1": 1} {
 		t.Setenv("GOMAXPROCS", variable)
 		runtime.GOMAXPROCS(1)
 		(&issuingScheme{Scheme: fasttoken.Scheme{}}).StartSigning(new(fasttoken.NewKey(0)), &wire.TokenBlocks{})

@@ -16,21 +16,17 @@ import (
 )
 
 const (
-	// outboxRewriteInterval is how long the file's times can show a change of its content.
-	outboxRewriteInterval = time.Minute
 	// concealDelay is how long a reported receipt stays readable on disk, for a client
-	// that lost the response in a crash of the node and asks again by ID.
-	concealDelay = 5 * time.Second
-	// outboxRetryDelay is the pause after a failed write.
-	outboxRetryDelay = time.Second
+	// that lost the response in a crash of the node and asks again by ID. The next
+	// scheduled write conceals it, so that takes at most 5 s.
+	concealDelay = 5*time.Second - outbox.WriteInterval
 	// outboxWriteTimeout is the duration after which a write in progress counts as failing.
 	outboxWriteTimeout = 5 * time.Second
 )
 
 // outboxWriter stores the core's snapshots so that the file tells little about
-// accepted broadcasts. It conceals the receipts that a client has seen. It also
-// rewrites the file at the start, on a fixed schedule and at the end, so that its
-// existence and times are the same whether or not the node has sent anything.
+// accepted broadcasts. It conceals the receipts that a client has seen. It starts
+// no write on account of a broadcast, because others could time that (see outbox.WriteInterval).
 //
 // A failed write is not logged, because its time would mark this node as a sender.
 type outboxWriter struct {
@@ -42,10 +38,6 @@ type outboxWriter struct {
 	isOutcomeUnknown bool
 	// sealedCount is the number of sealed receipts, padding included, that this process has last stored.
 	sealedCount int
-	// retryAt is zero unless a write has failed that the core does not repeat.
-	retryAt time.Time
-	// reported wakes run after a change of reportedAt.
-	reported chan struct{}
 	// rewriteRequests carries the channels that await the result of a further write.
 	rewriteRequests chan chan<- error
 
@@ -61,7 +53,7 @@ type outboxWriter struct {
 func newOutboxWriter(driver *driver, stored outbox.Snapshot, writeOutbox func(*outbox.Snapshot) error) *outboxWriter {
 	writer := &outboxWriter{
 		driver: driver, writeOutbox: writeOutbox, stored: &stored,
-		reported: make(chan struct{}, 1), reportedAt: map[message.ID]time.Time{}, rewriteRequests: make(chan chan<- error),
+		reportedAt: map[message.ID]time.Time{}, rewriteRequests: make(chan chan<- error),
 	}
 	if !stored.IsFromCleanStop {
 		// A client that has seen an acceptance before a crash does not ask again.
@@ -78,10 +70,6 @@ func (writer *outboxWriter) recordReport(receipt outbox.Receipt) {
 	defer writer.mutex.Unlock()
 	if _, exists := writer.reportedAt[receipt.ID]; !exists && receipt.State == outbox.StateAccepted {
 		writer.reportedAt[receipt.ID] = time.Now()
-		select {
-		case writer.reported <- struct{}{}:
-		default:
-		}
 	}
 }
 
@@ -97,21 +85,17 @@ func (writer *outboxWriter) getError() error {
 
 // run works until ctx has ended and no snapshot is waiting.
 func (writer *outboxWriter) run(ctx context.Context) {
-	driver, ticker := writer.driver, time.NewTicker(outboxRewriteInterval)
-	defer ticker.Stop()
+	driver := writer.driver
 	writer.rewrite()
 	for ctx.Err() == nil || len(driver.outboxWrites) > 0 {
 		select {
 		case snapshot := <-driver.outboxWrites:
 			writer.storeSnapshot(snapshot)
-		case <-ticker.C:
-			writer.rewrite()
-		case <-writer.startRewriteTimer():
+		case <-writer.startRetryTimer():
 			writer.rewrite()
 		case result := <-writer.rewriteRequests:
 			writer.rewrite()
 			result <- writer.getError()
-		case <-writer.reported:
 		case <-ctx.Done():
 		}
 	}
@@ -132,20 +116,12 @@ func (writer *outboxWriter) requestRewrite(ctx context.Context) error {
 	}
 }
 
-// startRewriteTimer returns a channel for the next retry or concealment, or nil if none is due.
-func (writer *outboxWriter) startRewriteTimer() <-chan time.Time {
-	writer.mutex.Lock()
-	defer writer.mutex.Unlock()
-	dueAt := writer.retryAt
-	for _, reportedAt := range writer.reportedAt {
-		if concealAt := reportedAt.Add(concealDelay); concealAt.After(writer.writtenAt) && (dueAt.IsZero() || concealAt.Before(dueAt)) {
-			dueAt = concealAt
-		}
-	}
-	if dueAt.IsZero() {
+// startRetryTimer continues the schedule while the core waits for the outcome of a write. Otherwise it returns nil.
+func (writer *outboxWriter) startRetryTimer() <-chan time.Time {
+	if !writer.isOutcomeUnknown {
 		return nil
 	}
-	return time.After(time.Until(dueAt))
+	return time.After(outbox.WriteInterval)
 }
 
 // storeSnapshot writes a snapshot of the core. If the outcome is unknown, either answer to the core
@@ -156,7 +132,6 @@ func (writer *outboxWriter) storeSnapshot(snapshot *outbox.Snapshot) {
 		writer.stored = snapshot
 	}
 	if !writer.isOutcomeUnknown {
-		writer.retryAt = time.Time{}
 		writer.reportWrite(err == nil)
 	}
 }
@@ -204,10 +179,8 @@ func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, isLast bool
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.err, writer.isWriting = err, false; err == nil {
-		writer.retryAt, writer.sealedCount = time.Time{}, len(concealed.Sealed)
+		writer.sealedCount = len(concealed.Sealed)
 		writer.forgetReports(snapshot)
-	} else {
-		writer.retryAt = time.Now().Add(outboxRetryDelay)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,9 +13,10 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/wait"
 )
 
-func TestOutboxIsRewrittenOnAFixedScheduleAndConcealsReportedReceipts(t *testing.T) {
+func TestWriterConcealsReportedReceiptsWithoutAWriteOfItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		sleepUntil := func(second time.Duration) { time.Sleep(second*time.Second - time.Since(start)) }
@@ -39,6 +41,10 @@ func TestOutboxIsRewrittenOnAFixedScheduleAndConcealsReportedReceipts(t *testing
 		writer.recordReport(outbox.Receipt{ID: message.ID{2}, State: outbox.StatePending})
 		sleepUntil(30)
 		driver.outboxWrites <- &outbox.Snapshot{Records: make([]outbox.Record, 3)}
+		sleepUntil(40)
+		if err := writer.requestRewrite(t.Context()); err != nil {
+			t.Error(err)
+		}
 		sleepUntil(130)
 		writer.recordReport(accepted[1].Receipt)
 		stop()
@@ -46,9 +52,9 @@ func TestOutboxIsRewrittenOnAFixedScheduleAndConcealsReportedReceipts(t *testing
 			t.Error(err)
 		}
 		expected := []string{
-			"0s: 0 records, 128 sealed", "10s: 2 records, 128 sealed", "25s: 1 records, 128 sealed",
+			"0s: 0 records, 128 sealed", "10s: 2 records, 128 sealed",
 			"30s: 3 records, 128 sealed", // refused, so no rewrite may store it
-			"1m0s: 1 records, 128 sealed", "2m0s: 1 records, 128 sealed", "2m10s: 0 records, 128 sealed",
+			"40s: 1 records, 128 sealed", "2m10s: 0 records, 128 sealed",
 		}
 		if !slices.Equal(writes, expected) {
 			t.Errorf("the writes are %q; expected %q", writes, expected)
@@ -64,18 +70,23 @@ func newAcceptedSnapshot(count int) (snapshot outbox.Snapshot) {
 	return snapshot
 }
 
-// startWriter returns a running writer, and a function that returns the snapshot on its disk.
+// startWriter returns a running writer that gets stored at each outbox.WriteInterval, and a function that returns the snapshot on its disk.
 func startWriter(stored outbox.Snapshot) (writer *outboxWriter, readDisk func() outbox.Snapshot, stop func()) {
 	var written atomic.Pointer[outbox.Snapshot]
-	driver := newDriver(&scriptedCore{nextTick: clock.Never}, &recordingNetwork{}, newFakeClock())
+	driver := newDriver(&scriptedCore{nextTick: clock.Never, receipt: &outbox.Receipt{}}, &recordingNetwork{}, newFakeClock())
 	writer = newOutboxWriter(driver, stored, func(snapshot *outbox.Snapshot) error {
 		written.Store(snapshot)
 		return nil
 	})
+	stopWriter, stopSchedule := startWorker(writer.run), startWorker(func(ctx context.Context) {
+		for wait.Sleep(ctx, outbox.WriteInterval) == nil {
+			driver.outboxWrites <- &stored
+		}
+	})
 	return writer, func() outbox.Snapshot {
 		synctest.Wait()
 		return *written.Load()
-	}, startWorker(writer.run)
+	}, func() { stopSchedule(); stopWriter() }
 }
 
 func TestLaterReportDoesNotPostponeAConcealment(t *testing.T) {

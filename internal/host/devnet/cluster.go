@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/tuning"
 	"treecast/internal/host/wait"
 )
 
@@ -30,10 +32,10 @@ type CommandFunc func(node Node) *exec.Cmd
 func NewNodeCommandFunc(executable string) CommandFunc {
 	return func(node Node) *exec.Cmd {
 		command := exec.Command(executable, "node", "--config", node.ConfigFile)
-		// A node selects one processor itself, but only after the Go runtime has
+		// A node selects its processor count itself, but only after the Go runtime has
 		// allocated for every core. A directory adds processors when it signs tokens.
 		if !node.IsDirectory {
-			command.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
+			command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(tuning.ProcessorCount)}, os.Environ()...)
 		}
 		return command
 	}

@@ -76,7 +76,7 @@ func (*Scheme) Blind(key *roster.TokenKey, random io.Reader) (blinded wire.Token
 // gets a goroutine.
 func (scheme *Scheme) StartSigning(key *roster.TokenKey, blinded *wire.TokenBlocks) func() (*wire.TokenBlocks, bool) {
 	if scheme.signingSlots == nil {
-		scheme.signingSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+		scheme.signingSlots = make(chan struct{}, max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())/2, 1))
 	}
 	if *key != scheme.openedKey {
 		var err error

@@ -39,7 +39,7 @@ type file interface {
 type osFileSystem struct{}
 
 func (osFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
-	opened, err := os.OpenFile(path, flag, mode)
+	opened, err := openWithoutAccessTime(path, flag, mode)
 	if err != nil {
 		return nil, err
 	}

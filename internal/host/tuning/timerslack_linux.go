@@ -10,7 +10,7 @@ import (
 // NodeTimerSlack is how late the kernel may fire a node's timers. After each file
 // or HTTP system call, the Go runtime's monitor thread polls at intervals of 20 µs,
 // which takes a sixth of a node's CPU time under the default slack of 50 µs. The
-// price is that a blocking call can hold up the node for twice the slack. The
+// price is that a blocking call can hold up its processor for twice the slack. The
 // protocol's shortest timer is 10 ms, and its default guard time is 150 ms.
 const NodeTimerSlack = 4 * time.Millisecond
 

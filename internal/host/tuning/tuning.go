@@ -7,12 +7,15 @@ import (
 	"runtime"
 )
 
+// ProcessorCount is a node's GOMAXPROCS, whatever its host's core count. A goroutine keeps its processor for several
+// milliseconds of a blocking system call. With too few, the peers could time each disk write by the stall of the core.
+// It exceeds the goroutines that write on their own: those of the log, its index, the outbox, the mixed headers and the directory.
+const ProcessorCount = 8
+
 // TuneRuntime sets the defaults that the Go runtime's environment variables override.
 func TuneRuntime() {
-	// The core is single-threaded and needs a few percent of a core. With more
-	// processors, each event wakes a second thread that finds no work.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
+		runtime.GOMAXPROCS(ProcessorCount)
 	}
 	if os.Getenv("GOGC") == "" {
 		adjustGCPercent(defaultGCPercent)

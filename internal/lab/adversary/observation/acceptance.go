@@ -9,5 +9,8 @@ import (
 // replicationDelay is the usual time from a message's release to the checkpoint that replicates it.
 const replicationDelay = 1100 * time.Millisecond
 
-// AcceptanceDelay is the usual time from a broadcast's release to its acceptance.
-const AcceptanceDelay = replicationDelay + follower.EffectDelay
+// reportDelay is the longest wait for the outbox's next scheduled write.
+const reportDelay = time.Second
+
+// AcceptanceDelay is the usual time from a broadcast's release to the report of its acceptance.
+const AcceptanceDelay = replicationDelay + follower.EffectDelay + reportDelay
