@@ -126,7 +126,7 @@ type Status struct {
 	// IsReady: the clock is synchronized, a majority is reachable, and the roster and
 	// the chain's head are current. Otherwise submissions are refused as busy.
 	IsReady bool
-	// IsCatchingUp: the node lacks messages that the network has had for a while. It can be ready nevertheless.
+	// IsCatchingUp: the node lacks messages that the network has had for a while, or cannot rule that out. It can be ready nevertheless.
 	IsCatchingUp bool
 	Warnings     []Warning
 	Chain        ChainStatus

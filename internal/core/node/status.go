@@ -42,7 +42,7 @@ var (
 func (node *Node) GetStatus(now clock.Local) Status {
 	_, isRelay := node.roster.RelayRank(node.self)
 	status := Status{
-		IsReady: node.isReady(), IsCatchingUp: node.isCatchingUp(),
+		IsReady: node.isReady(), IsCatchingUp: node.isCatchingUp() || !node.prober.HasMajority() || !node.completeness.isComplete(now),
 		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
@@ -127,7 +127,7 @@ func (node *Node) listChainWarnings(status *Status) (warnings []Warning) {
 		warnings = append(warnings, Warning{"verdict_overdue",
 			fmt.Sprintf("the directories have not listed a tip that arrived %v ago; if many nodes say so, the operator should replace them", chain.OldestPooledAge.Round(time.Second))})
 	}
-	if status.IsCatchingUp {
+	if node.isCatchingUp() {
 		warnings = append(warnings, Warning{"backlogged", fmt.Sprintf("this node still has to download %d listed tips; it can send meanwhile", status.Chain.MissingCount)})
 	}
 	return warnings

@@ -1,7 +1,7 @@
 // Package probe samples the relays uniformly to learn the network's time and
 // whether this node can reach a majority. Gossip neighbors cannot tell it that:
 // dead links are replaced, so after a partition all neighbors are on the node's
-// own side. The probe rate depends only on the replies, never on the outbox.
+// own side. The probe rate depends only on the replies and the checkpoints, never on the outbox.
 package probe
 
 import (
@@ -50,13 +50,15 @@ type Config struct {
 // Prober sends and answers probes.
 type Prober struct {
 	Config
-	startedAt       clock.Local
-	nextBatchAt     clock.Local
-	batches         []*batch // oldest first
-	majority        majorityTest
-	proof           majorityProof
-	reachableShare  float64
-	timeConfirmedAt clock.Local
+	startedAt   clock.Local
+	nextBatchAt clock.Local
+	batches     []*batch // oldest first
+	majority    majorityTest
+	proof       majorityProof
+	// proofRequiredSince is the argument of RequestProof.
+	proofRequiredSince clock.Local
+	reachableShare     float64
+	timeConfirmedAt    clock.Local
 	// lateReplies has one bit for each of the latest replies to a survey.
 	lateReplies uint64
 	// hasMinoritySamples: the clock may follow a minority, in which liars or wrong
@@ -102,6 +104,9 @@ func (prober *Prober) HasMajority() bool { return prober.majority.hasMajority }
 // GetProvenAt returns the latest time such that the probes sent since then prove a
 // majority by themselves.
 func (prober *Prober) GetProvenAt() clock.Local { return prober.proof.provenAt }
+
+// RequestProof enlarges the batches until GetProvenAt reaches since.
+func (prober *Prober) RequestProof(since clock.Local) { prober.proofRequiredSince = since }
 
 // HasRecentProof reports whether the probes of the last maxProofAge prove a majority.
 func (prober *Prober) HasRecentProof(now clock.Local) bool {
@@ -177,7 +182,7 @@ func (prober *Prober) sampleBatch(now clock.Local) *batch {
 	case !prober.HasMajority():
 	case prober.isAlwaysProving():
 		next.size = max(next.size, prober.proof.getNextBatchSize())
-	case !prober.IsTimeProven():
+	case !prober.IsTimeProven(), prober.proof.provenAt < prober.proofRequiredSince:
 		next.size = max(next.size, prober.proof.getCyclicBatchSize())
 	}
 	next.unanswered = make([]target, 0, next.size)

@@ -16,7 +16,7 @@ import (
 func NewWaitingHandler(token, sessionDirectory string, hasOutbox bool, getWarnings func() []client.Warning, readRun func() outbox.Run) http.Handler {
 	waiting := newHandler(token, sessionDirectory, nil, nil)
 	serveWaiting := func(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
-		status := client.Status{Warnings: getWarnings(), Counters: map[string]uint64{}}
+		status := client.Status{IsCatchingUp: true, Warnings: getWarnings(), Counters: map[string]uint64{}}
 		switch {
 		case request.URL.Path == "/v1/status":
 			status.IdempotencyStamp = newStamp("", 0, Status{Run: readRun()}).String()

@@ -34,3 +34,11 @@ func TestOnlyALastingRefusalClosesAnEventSource(t *testing.T) {
 	revoked := &fixture{handler: newWaitingHandler(client.WarningRevoked)}
 	checkError(t, revoked.sendRequest("GET", streamPath, ""), http.StatusForbidden, client.CodeRevoked)
 }
+
+func TestJoiningDeskReportsNoCompleteLog(t *testing.T) {
+	getWarnings := func() []client.Warning { return []client.Warning{{Code: client.WarningJoining}} }
+	desk := &fixture{handler: NewWaitingHandler(testToken, t.TempDir(), false, getWarnings, readZeroRun)}
+	if body := desk.sendRequest("GET", "/v1/status", "").Body.String(); !strings.Contains(body, `"catching_up":true`) {
+		t.Errorf("the status is %s; expected catching_up to be true", body)
+	}
+}

@@ -45,11 +45,11 @@ func (command *searchCommand) Run() error {
 // catchUpTimeout covers the catch-up after a restart, and keeps the log of an offline desk searchable.
 const catchUpTimeout = 5 * time.Second
 
-// waitForCatchUp returns an error if the node's log is still incomplete after catchUpTimeout.
+// waitForCatchUp returns an error if the node's log may still be incomplete after catchUpTimeout.
 func waitForCatchUp(nodeClient *client.Client) error {
 	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if status, _ := nodeClient.GetStatus(context.Background()); !status.IsCatchingUp { // The caller's own request reports an error.
-			return nil
+		if status, err := nodeClient.GetStatus(context.Background()); err != nil || !status.IsCatchingUp {
+			return err
 		}
 	}
 	return errors.New("the result may be incomplete, because the node is offline or still fetches what it has missed; repeat the command later")
