@@ -20,6 +20,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"treecast/client"
+	"treecast/internal/testutil/environment"
+	"treecast/internal/testutil/networktest"
 )
 
 // namespace is a network namespace with a home directory. It has no route to anything outside the test.
@@ -38,7 +40,7 @@ type namespace struct {
 func newNamespace(ctx context.Context, t *testing.T) *namespace {
 	for _, tool := range []string{"ip", "nft"} {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skip(err)
+			environment.SkipOrFail(t, "%v", err)
 		}
 	}
 	created := &namespace{t: t, ctx: ctx, home: t.TempDir(), executable: "treecast", calls: make(chan func())}
@@ -46,7 +48,7 @@ func newNamespace(ctx context.Context, t *testing.T) *namespace {
 	go created.runCalls(started)
 	t.Cleanup(func() { close(created.calls) })
 	if err := <-started; err != nil {
-		t.Skipf("cannot create a network namespace: %v", err)
+		environment.SkipOrFail(t, "cannot create a network namespace: %v", err)
 	}
 	created.runScript("ip link set lo up")
 	return created
@@ -130,7 +132,7 @@ func newSegment(ctx context.Context, t *testing.T, prefix string, portMTU int) *
 		nft 'add table inet test; add chain inet test chain0; add rule inet test chain0 ct state established'
 		nft flush ruleset
 		ip link set bridge0 up`); err != nil {
-		t.Skipf("the kernel lacks a bridge, veth, IPv6 or connection tracking: %s", output)
+		environment.SkipOrFail(t, "the kernel lacks a bridge, veth, IPv6 or connection tracking: %s", output)
 	}
 	return created
 }
@@ -236,7 +238,15 @@ func findInvitation(t *testing.T, output string) string {
 
 // joinAndStart returns the output of the join.
 func (host *host) joinAndStart(operator *host, flags ...string) string {
-	output := host.run("treecast", append([]string{"join", operator.inviteDesk(host)}, flags...)...)
+	arguments := append([]string{"join", operator.inviteDesk(host)}, flags...)
+	output, err := host.tryRun("treecast", arguments...)
+	for err != nil && host.executable != "treecast" && networktest.IsUploadRefusal(output) && host.ctx.Err() == nil {
+		time.Sleep(time.Second)
+		output, err = host.tryRun("treecast", arguments...)
+	}
+	if err != nil {
+		host.t.Fatalf("treecast %.200q: %v: %s", arguments, err, output)
+	}
 	host.start("node")
 	return output
 }

@@ -102,7 +102,12 @@ func (network *Network) JoinStoppedDesk(name, invitation string, flags ...string
 	network.Helper()
 	desk := network.NewUser(name, "node")
 	desk.Port = network.TakePort()
-	desk.Run(append([]string{"join", invitation, "--port", strconv.Itoa(desk.Port)}, flags...)...)
+	var err error
+	network.Poll(SetupTimeout, func() bool {
+		_, err = desk.TryRun(append([]string{"join", invitation, "--port", strconv.Itoa(desk.Port)}, flags...)...)
+		return err == nil || desk.Program == PresentProgram || !IsUploadRefusal(err.Error())
+	})
+	network.CheckNoError(err)
 	desk.Connect(".treecast/node.toml")
 	if network.EditNewConfig != nil {
 		desk.EditConfig(network.EditNewConfig)

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"treecast/internal/testutil/environment"
 	"treecast/internal/testutil/knownbug"
 )
 
@@ -51,7 +52,7 @@ func RunScenarios(t *testing.T, scenarios []Scenario) {
 // isKnownFailure requires that output has only one message beside the nodes' statuses.
 func (scenario Scenario) isKnownFailure(output []byte) bool {
 	messageCount := len(regexp.MustCompile(`(?m)^\s+\w+\.go:\d+: `).FindAll(output, -1)) - bytes.Count(output, []byte(" has ready="))
-	return messageCount == 1 && regexp.MustCompile(scenario.KnownFailure).Match(output)
+	return scenario.KnownFailure != "" && messageCount == 1 && regexp.MustCompile(scenario.KnownFailure).Match(output)
 }
 
 func (scenario Scenario) runTest(t *testing.T) {
@@ -63,7 +64,7 @@ func (scenario Scenario) runTest(t *testing.T) {
 		t.Skip("needs -long")
 	}
 	if err := checkEnvironment(); err != nil {
-		t.Skip(err)
+		environment.SkipOrFail(t, "%v", err)
 	}
 	directory := t.TempDir()
 	if scenario.Spec.Release != "" {

@@ -1,0 +1,131 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"treecast/client"
+)
+
+// TestUpgradeWithCheckpoints upgrades a network of a release that has checkpoints, one host at a time.
+func TestUpgradeWithCheckpoints(t *testing.T) {
+	if *previousRelease == "" {
+		t.Skip("-previous-release is not set")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	defer cancel()
+	runConcurrently(t, map[string]func(*testing.T){
+		"Devnet":        func(t *testing.T) { checkDevnetUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500)) },
+		"OperatorFirst": func(t *testing.T) { checkChainUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500), true) },
+		"OperatorLast":  func(t *testing.T) { checkChainUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500), false) },
+	})
+}
+
+func checkChainUpgrade(t *testing.T, segment *segment, isOperatorFirst bool) {
+	segment.executable = *previousRelease
+	operator := segment.addHost(t)
+	operator.startOperator(operator.primaryIP)
+	relays, sender := addDesks(t, operator, 6, "yes"), addDesks(t, operator, 1, "no")[0]
+	desks, reader := append(slices.Clone(relays), sender), relays[0]
+	for _, desk := range desks {
+		desk.waitUntilWorking(1 + len(desks))
+	}
+	operator.waitForOutput("Published epoch", "operator", "directories", "appoint", relays[0].port, relays[1].port, "directory", relays[2].port)
+	var tips []string
+	sendTip := func(desk *host, text string, flags ...string) {
+		tips = append(tips, text)
+		desk.sendUntilAccepted(text, flags...)
+	}
+
+	// The desks have secrets, a pin, a watch, a token, an open channel and a pending tip.
+	sendTip(sender, "port tip with a secret", "--secret-file", "secret")
+	tipID := reader.waitForEntry("port tip with a secret", "tail", "--json").ID
+	reader.waitForOutput("accepted", "reply", "--idempotency-key", "question", "--secret-file", "secret", tipID, "old question")
+	reader.run("treecast", "pin", "add", tipID)
+	reader.run("treecast", "watch", "add", "channels", "channel")
+	reader.run("treecast", "token", "create", "--scope", "read", "newsroom")
+	sendTip(sender, "channel tip 1", "--channel", "story")
+	sender.waitForStatus("has no pending tip", func(status client.Status) bool { return status.PendingCount == 0 })
+	sender.storePendingTip("story", "channel tip 2")
+	earlierLogs := map[*host]string{}
+	for _, desk := range desks {
+		desk.waitForOutput("channel tip 1", "tail")
+		earlierLogs[desk] = desk.run("treecast", "tail", "--json")
+	}
+	joiningHost := segment.addHost(t)
+	invitation, epoch := operator.inviteDesk(joiningHost), reader.waitForStatus("is ready", func(status client.Status) bool { return status.IsReady }).Chain.Epoch
+
+	// The network accepts tips with any mix of the releases. One directory is killed instead of stopped.
+	if isOperatorFirst {
+		operator.upgradeService(operatorArguments...)
+	}
+	sender.upgradeService("node")
+	reader.stop()
+	reader.executable = "treecast"
+	reader.start("node")
+	sendTip(relays[5], "tip of an old desk")
+	sender.setFirewall("output", "")
+	sender.waitForStatus("has sent its pending tip", func(status client.Status) bool { return status.IsReady && status.PendingCount == 0 })
+	tips = append(tips, "channel tip 2")
+	for _, desk := range relays[1:5] {
+		desk.upgradeService("node")
+	}
+	sendTip(relays[5], "tip of the last old desk")
+	relays[5].upgradeService("node")
+	if !isOperatorFirst {
+		operator.upgradeService(operatorArguments...)
+	}
+
+	// The chain continues, and a new desk gets its history with an old invitation.
+	operator.waitForOutput("{", "operator", "status", "--json")
+	joiningHost.executable = "treecast"
+	joiningHost.run("treecast", "join", invitation)
+	joiningHost.start("node")
+	desks = append(desks, joiningHost)
+	sendTip(sender, "channel tip 3", "--channel", "story")
+	for _, desk := range desks {
+		desk.waitUntilWorking(1 + len(desks))
+		desk.waitForStatus("has the same epoch and a complete log", func(status client.Status) bool { return status.Chain.Epoch == epoch && !status.IsCatchingUp })
+		desk.waitForOutput("channel tip 3", "tail")
+		log := earlierLogs[desk]
+		if entries := parseEntries(t, log); len(entries) > 0 {
+			checkUpgradedLog(t, log+desk.run("treecast", "tail", "--json", "--after", entries[len(entries)-1].Cursor), tips)
+		}
+		checkUpgradedLog(t, desk.run("treecast", "tail", "--json"), tips)
+	}
+	checkUpgradedNewsroom(sender, reader, tipID)
+}
+
+// checkUpgradedNewsroom uses what the earlier release has stored at the sender and the reader of the tip with tipID.
+func checkUpgradedNewsroom(sender, reader *host, tipID string) {
+	t := reader.t
+	reader.waitForOutput("port tip with a secret", "pin", "list")
+	reader.waitForOutput("newsroom", "token", "list")
+	var watches client.WatchList
+	checkNoError(t, json.Unmarshal([]byte(reader.run("treecast", "watch", "list", "--json")), &watches))
+	if len(watches.Watches) != 1 || watches.Watches[0].NewCount != 3 || watches.Watches[0].HasGap {
+		t.Errorf("the watches are %+v; expected one with 3 new matches and no gap", watches.Watches)
+	}
+	questionID := sender.waitForEntry("old question", "replies", "--json", "--secret-file", "secret").ID
+	sender.waitForOutput("accepted", "answer", "--idempotency-key", "answer", "--secret-file", "secret", questionID, "new answer")
+	reader.waitForOutput("new answer", "replies", "--secret-file", "secret")
+	sender.waitForOutput("accepted", "correct", "--idempotency-key", "correction", "--secret-file", "secret", "new correction")
+	reader.waitForOutput("corrected", "show", "--json", tipID)
+}
+
+// waitForEntry repeats a command that prints entries as JSON, until one has payload.
+func (host *host) waitForEntry(payload string, arguments ...string) (found client.Entry) {
+	waitUntil(host.ctx, host.t, strings.Join(arguments, " ")+" prints "+payload, func() bool {
+		output, _ := host.tryRun("treecast", arguments...)
+		for line := range strings.Lines(output) {
+			if json.Unmarshal([]byte(line), &found) == nil && string(found.Payload) == payload {
+				return true
+			}
+		}
+		return false
+	})
+	return found
+}
