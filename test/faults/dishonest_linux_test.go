@@ -176,6 +176,7 @@ func replaceWithScripts(nodes Group) (members []*Member) {
 		var running sync.WaitGroup
 		ctx, cancel := context.WithCancel(replaced.Network.Context())
 		member := &Member{}
+		replaced.Network.AllowMessages(func(entry client.Entry) bool { return member.HasSigned(entry.ID) })
 		running.Go(func() {
 			if err := member.Run(ctx, replaced.Config); err != nil {
 				replaced.Network.Errorf("the script of %s has failed: %v", replaced.Name, err)

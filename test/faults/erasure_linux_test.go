@@ -58,6 +58,7 @@ func TestFullDiskKeepsNoTraceOfASender(t *testing.T) {
 // acceptUnreported returns the last of count tips that are accepted without any client seeing that.
 func acceptUnreported(sender *Node, count int, submission client.Submission) (receipt client.Receipt) {
 	submission.Payload = []byte("tip")
+	sender.Network.AllowPayloads("tip")
 	for range count {
 		sender.Network.WaitUntil(setupTimeout, "a tip is stored", func() bool {
 			receipt, _ = sender.Client.Submit(sender.Network.Context(), submission, 0)

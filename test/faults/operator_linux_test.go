@@ -164,6 +164,7 @@ func checkNewRelaysAcceptNothing(network *Network, _ Group) {
 func checkNothingIsAccepted(network *Network, relays Group) {
 	time.Sleep(30 * second)
 	relays.ForEach(func(relay *Node) {
+		network.AllowPayloads(relay.Name)
 		receipt, _ := relay.Client.Submit(network.Context(), client.Submission{Payload: []byte(relay.Name)}, 15*second)
 		network.Check(receipt.State != client.StateAccepted, "%s has accepted a tip", relay.Name)
 	})

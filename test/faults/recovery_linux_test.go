@@ -68,6 +68,7 @@ func TestRestorationUndoesNoRevocation(t *testing.T) {
 			members[0].Restart()
 			time.Sleep(45 * second)
 			checkUnread(members[1].Broadcast(single), revoked)
+			network.AllowPayloads("tip")
 			receipt, _ := revoked.Client.Submit(network.Context(), client.Submission{Payload: []byte("tip")}, 20*second)
 			network.Check(receipt.State != client.StateAccepted, "the revoked relay has accepted a tip")
 			revoked.Stop()

@@ -3,8 +3,15 @@ package networktest
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+)
+
+// A desk needs this downlink at the peak rate, unless it has a download budget. Its cover takes half of this uplink.
+const (
+	minDownlinkKbits = 10_000
+	minUplinkKbits   = 2000
 )
 
 // markConnections marks the TCP connections that the node opens with its group ID.
@@ -50,10 +57,17 @@ func formatRules(sources, targets Group, protocols Protocol, statement string) (
 }
 
 // FilterPackets applies an nftables statement, such as "drop", to the packets from sources to targets, until Heal.
+// If one of the groups has under a third of the nodes, P1 keeps its deadline at all other nodes.
 func (network *Network) FilterPackets(sources, targets Group, protocols Protocol, statement string) {
 	network.Helper()
-	sources.setFault(faultFirewall, true)
-	targets.setFault(faultFirewall, true)
+	faulty := sources
+	if len(targets) < len(sources) {
+		faulty = targets
+	}
+	if 3*len(faulty) >= len(network.Nodes) {
+		faulty = slices.Concat(sources, targets)
+	}
+	faulty.setFault(faultFirewall, true)
 	network.AddRules(formatRules(sources, targets, protocols, statement)...)
 }
 
@@ -95,10 +109,14 @@ func (network *Network) Heal() {
 	network.Nodes.setFault(faultFirewall, false)
 }
 
-// LimitBandwidth shapes the node's peer traffic, but not its API, with queues of queueBytes.
+// LimitBandwidth shapes the node's peer traffic, but not its API, with queues of queueBytes. From minDownlinkKbits
+// and minUplinkKbits on, P1 keeps its deadline for the tips that are accepted while the node runs.
 func (node *Node) LimitBandwidth(downlinkKbits, uplinkKbits, queueBytes int) {
 	node.Network.Helper()
-	node.setFault(faultBandwidth, true)
+	node.setFault(faultBandwidth, downlinkKbits < minDownlinkKbits || uplinkKbits < minUplinkKbits)
+	node.Network.mutex.Lock()
+	node.hasSlowLink = true
+	node.Network.mutex.Unlock()
 	downlinkClass := 1 + 2*(node.groupID-firstGroupID)
 	node.Network.RunScript(fmt.Sprintf(`ip link set lo mtu 1500 gso_max_size 3000
 		tc qdisc show dev lo | grep -q htb || tc qdisc add dev lo root handle 1: htb

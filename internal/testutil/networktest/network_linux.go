@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/client"
 	"treecast/internal/admin/appointment"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
@@ -71,10 +72,11 @@ type Network struct {
 	workers    sync.WaitGroup
 	loads      []*Load
 
-	// mutex guards tips, clockOffset and each node's nodeRecord.
-	mutex       sync.Mutex
-	tips        Tips
-	clockOffset time.Duration
+	// mutex guards the following fields and each node's nodeRecord.
+	mutex          sync.Mutex
+	messageFilters []func(client.Entry) bool
+	tips           Tips
+	clockOffset    time.Duration
 }
 
 func newNetwork(ctx context.Context, t *testing.T, directory string) *Network {

@@ -58,6 +58,7 @@ func (network *Network) newNode(name, home string, service ...string) *Node {
 
 // NewCommand returns an unstarted treecast command of this user.
 func (node *Node) NewCommand(arguments ...string) *exec.Cmd {
+	node.Network.AllowPayloads(arguments...)
 	return node.newProcess(append([]string{node.Program}, arguments...))
 }
 

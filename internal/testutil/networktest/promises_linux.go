@@ -19,7 +19,8 @@ const gapTolerance = time.Second
 //   - Each stored tip of a running node is accepted, unless its disk was lost or Tip.AllowFailure was called.
 //   - P1: each running node has every accepted tip, within DeliveryTimeout of the acceptance or of its own last fault.
 //     Only after Group.AllowGaps may it have a gap instead, and each time gap must cover a tip that it lacks.
-//   - P2, P3: no reader has got a tip twice, altered or out of order.
+//   - P2, P3: no reader has got a tip twice, altered or out of order, or a message that is neither a Tip, nor the argument
+//     of a command, nor permitted by AllowMessages.
 //   - P5: no reader has got a refused tip.
 func (network *Network) CheckPromises() {
 	network.Helper()
@@ -32,7 +33,7 @@ func (network *Network) CheckPromises() {
 		network.mutex.Lock()
 		defer network.mutex.Unlock()
 		for _, node := range running {
-			err = errors.Join(err, node.addName(node.getLog().checkCompleteness(tips)))
+			err = errors.Join(err, node.addName(node.getLog().checkCompleteness(tips, node.MayHaveGaps)))
 		}
 		return err
 	}
@@ -45,10 +46,26 @@ func (network *Network) CheckPromises() {
 	defer network.mutex.Unlock()
 	for _, node := range network.Nodes {
 		for _, log := range node.logs {
-			err = errors.Join(err, node.addName(log.checkEntries(tips, node.MayHaveGaps)))
+			err = errors.Join(err, node.addName(log.checkEntries(tips, node.MayHaveGaps, network.isAllowed)))
 		}
 	}
 	network.CheckNoError(errors.Join(err, checkOutcomes(tips)))
+}
+
+// AllowMessages lets readers get the messages without a Tip for which isAllowed is true.
+func (network *Network) AllowMessages(isAllowed func(client.Entry) bool) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	network.messageFilters = append(network.messageFilters, isAllowed)
+}
+
+// AllowPayloads is AllowMessages for what a test submits without Node.Submit.
+func (network *Network) AllowPayloads(payloads ...string) {
+	network.AllowMessages(func(entry client.Entry) bool { return slices.Contains(payloads, string(entry.Payload)) })
+}
+
+func (network *Network) isAllowed(entry client.Entry) bool {
+	return slices.ContainsFunc(network.messageFilters, func(isAllowed func(client.Entry) bool) bool { return isAllowed(entry) })
 }
 
 func (node *Node) addName(err error) error {
@@ -79,21 +96,26 @@ func (log *readerLog) isLacking(tip *Tip) bool {
 	return !isDelivered && tip.receipt.State != StateRefused
 }
 
-func (log *readerLog) checkCompleteness(tips Tips) error {
+func (log *readerLog) checkCompleteness(tips Tips, mayHaveGaps bool) error {
+	removedCount := log.removedCount
 	for _, tip := range tips {
-		if tip.receipt.State == client.StateAccepted && log.isLacking(tip) && tip.submittedAt.After(log.removedUntil) &&
-			!slices.ContainsFunc(log.entries, tip.isCoveredBy) {
+		if tip.receipt.State != client.StateAccepted || !log.isLacking(tip) || slices.ContainsFunc(log.entries, tip.isCoveredBy) {
+			continue
+		}
+		// A removed entry may have been a time gap, which stands for any number of tips.
+		if tip.submittedAt.After(log.removedUntil) || removedCount == 0 && !mayHaveGaps {
 			return fmt.Errorf("P1: %s is missing without a gap", tip.describe())
 		}
+		removedCount -= min(removedCount, 1)
 	}
 	return nil
 }
 
-func (log *readerLog) checkEntries(tips Tips, mayHaveGaps bool) error {
-	return errors.Join(log.checkMessages(tips), log.checkOrder(), log.checkGaps(tips, mayHaveGaps))
+func (log *readerLog) checkEntries(tips Tips, mayHaveGaps bool, isAllowed func(client.Entry) bool) error {
+	return errors.Join(log.checkMessages(tips, isAllowed), log.checkOrder(), log.checkGaps(tips, mayHaveGaps))
 }
 
-func (log *readerLog) checkMessages(tips Tips) error {
+func (log *readerLog) checkMessages(tips Tips, isAllowed func(client.Entry) bool) error {
 	tipByID, tipByPayload, isDelivered := map[string]*Tip{}, map[string]*Tip{}, map[string]bool{}
 	for _, tip := range tips {
 		tipByID[tip.receipt.ID], tipByPayload[string(tip.submission.Payload)] = tip, tip
@@ -106,7 +128,9 @@ func (log *readerLog) checkMessages(tips Tips) error {
 			return fmt.Errorf("P2: message %.8s was delivered twice", entry.ID)
 		}
 		isDelivered[entry.ID] = true
-		// A message of a command or of a scripted member has no Tip.
+		if tipByID[entry.ID] == nil && tipByPayload[string(entry.Payload)] == nil && !isAllowed(entry) {
+			return fmt.Errorf("P2: nobody has submitted message %.8s, with the payload %.40q", entry.ID, entry.Payload)
+		}
 		for _, tip := range []*Tip{tipByID[entry.ID], tipByPayload[string(entry.Payload)]} {
 			if tip == nil {
 				continue
@@ -127,6 +151,7 @@ func (tip *Tip) checkDelivery(entry client.Entry, delivered delivery) error {
 		return fmt.Errorf("P5: %s was delivered after the answer %w", tip.describe(), tip.Err)
 	case !bytes.Equal(entry.Payload, tip.submission.Payload) || receipt.ID != "" && (entry.ID != receipt.ID || entry.Sequence != receipt.Sequence):
 		return fmt.Errorf("P2: message %.8s with sequence %d differs from %s", entry.ID, entry.Sequence, tip.describe())
+	case delivered.hasSlowLink && tip.settledAt.Before(delivered.healthySince): // History gets only the spare bandwidth.
 	case receipt.State == client.StateAccepted && delay > DeliveryTimeout:
 		return fmt.Errorf("P1: %s was delivered after %v", tip.describe(), delay)
 	}
@@ -155,7 +180,7 @@ func (log *readerLog) checkOrder() error {
 func (log *readerLog) checkGaps(tips Tips, mayHaveGaps bool) error {
 	for index, entry := range log.entries {
 		switch {
-		case entry.Gap == nil, entry.Gap.Kind == client.GapRetention && index == 0:
+		case entry.Gap == nil, entry.Gap.Kind == client.GapRetention && index == 0 && log.isRestored:
 		case !mayHaveGaps:
 			return fmt.Errorf("the gap %+v is unexpected", *entry.Gap)
 		case entry.Gap.Kind == client.GapTime && !slices.ContainsFunc(tips, func(tip *Tip) bool { return log.isLacking(tip) && tip.isCoveredBy(entry) }):

@@ -32,9 +32,11 @@ type nodeRecord struct {
 	// MayHaveGaps is set by Group.AllowGaps.
 	MayHaveGaps bool
 
-	faults          map[fault]bool
-	recoveredAt     time.Time
-	hasLimitedDisk  bool
+	faults         map[fault]bool
+	recoveredAt    time.Time
+	hasLimitedDisk bool
+	// hasSlowLink: LimitBandwidth has left the node enough for new tips, but not for a long history.
+	hasSlowLink     bool
 	mayRejectCursor bool
 	// logs has a further element after each rejection of the reader's cursor.
 	logs          []*readerLog
@@ -45,14 +47,18 @@ type nodeRecord struct {
 type readerLog struct {
 	entries      []client.Entry
 	deliveryByID map[string]delivery
-	// removedUntil is when the reader last got a gap for entries that the node had stored.
+	// removedUntil is when the reader last got a gap for entries that the node had stored, and removedCount their total.
 	removedUntil time.Time
+	removedCount uint64
+	// isRestored: the log follows a rejected cursor, so retention may have removed its start before the reader began.
+	isRestored bool
 }
 
 type delivery struct {
 	readAt time.Time
 	// healthySince is the end of the node's last fault, or readAt during a fault.
 	healthySince time.Time
+	hasSlowLink  bool
 }
 
 func (node *Node) setFault(kind fault, isActive bool) {
@@ -117,7 +123,7 @@ func (node *Node) recordEntries(cursor string) (nextCursor string) {
 	if !node.mayRejectCursor {
 		network.Errorf("%s has rejected the cursor %s, although it has lost no disk", node.Name, cursor)
 	}
-	node.mayRejectCursor, node.logs = false, append(node.logs, &readerLog{deliveryByID: map[string]delivery{}})
+	node.mayRejectCursor, node.logs = false, append(node.logs, &readerLog{deliveryByID: map[string]delivery{}, isRestored: true})
 	return ""
 }
 
@@ -128,11 +134,11 @@ func (node *Node) recordEntry(entry client.Entry) error {
 	log.entries = append(log.entries, entry)
 	switch {
 	case entry.Gap == nil && len(node.faults) > 0:
-		log.deliveryByID[entry.ID] = delivery{now, now}
+		log.deliveryByID[entry.ID] = delivery{readAt: now, healthySince: now}
 	case entry.Gap == nil:
-		log.deliveryByID[entry.ID] = delivery{now, node.recoveredAt}
+		log.deliveryByID[entry.ID] = delivery{now, node.recoveredAt, node.hasSlowLink}
 	case entry.Gap.Kind == client.GapRetention || entry.Gap.Kind == client.GapUnreadable:
-		log.removedUntil = now
+		log.removedUntil, log.removedCount = now, log.removedCount+entry.Gap.EntryCount
 	}
 	return nil
 }

@@ -39,6 +39,7 @@ type Member struct {
 	// WithheldCount counts the requests for an offer that is withdrawn or never supplied. Any goroutine may read it.
 	WithheldCount atomic.Int64
 
+	signedIDs  sync.Map
 	nextTickAt clock.Local
 	dialedAt   map[roster.Index]clock.Local
 	output     wire.Output
@@ -107,7 +108,14 @@ func (member *Member) SignDraft(key message.ChannelKey, draft message.Draft) *me
 	if err != nil {
 		panic(err)
 	}
+	member.signedIDs.Store(signed.ID().String(), true)
 	return signed
+}
+
+// HasSigned reports whether SignDraft has returned a message with id. Any goroutine may call it.
+func (member *Member) HasSigned(id string) bool {
+	_, isSigned := member.signedIDs.Load(id)
+	return isSigned
 }
 
 // SignMessage returns a message of the present hour.
