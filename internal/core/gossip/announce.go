@@ -20,6 +20,8 @@ type announcer struct {
 	// unsettled has the entry of each offer from number settledCount on, or nil once that is requested.
 	unsettled    []*inbox.Entry
 	settledCount uint64
+	// repeats are the entries that have yet to be offered again. The links share the slice.
+	repeats []*inbox.Entry
 	// dueAt is the earliest time for a frame that has only offers.
 	dueAt        clock.Local
 	lastStatus   wire.Status
@@ -53,7 +55,23 @@ func (gossip *Gossip) handleStatus(now clock.Local, neighbor *link, status *wire
 }
 
 func (gossip *Gossip) hasOffersFor(a *announcer) bool {
-	return a.lastSerial < gossip.Inbox.GetLastSerial() && len(a.unsettled) < wire.OfferWindow
+	return (a.lastSerial < gossip.Inbox.GetLastSerial() || len(a.repeats) > 0) && len(a.unsettled) < wire.OfferWindow
+}
+
+// repeatOffers offers the stalled entries again while checkpoints arrive, because a neighbor whose buffer was full has
+// discarded them. It omits the links that have yet to send earlier offers.
+func (gossip *Gossip) repeatOffers(now clock.Local) {
+	if now < gossip.nextRepeatAt || gossip.isSaturated || !gossip.Inbox.Chain.IsFresh(now) {
+		return
+	}
+	gossip.nextRepeatAt = now.Add(repeatInterval)
+	stalled := gossip.Inbox.ListStalled()
+	for _, neighbor := range gossip.links {
+		if a := &neighbor.announcer; len(stalled) > 0 && a.hasHello && len(a.repeats) == 0 && a.lastSerial >= stalled[len(stalled)-1].Serial {
+			a.repeats = stalled
+			gossip.markActive(now)
+		}
+	}
 }
 
 // isStatusDue reports whether the neighbor needs a keepalive, or room in its window. It is
@@ -111,6 +129,14 @@ func (gossip *Gossip) addOffers(now clock.Local, neighbor *link) bool {
 		if entry.IsOffered() && (entry.HolderBits&neighbor.holderBit == 0 || entry.Serial <= a.helloSerial) {
 			a.unsettled = append(a.unsettled, entry)
 		}
+	}
+	for ; len(a.repeats) > 0 && len(a.unsettled) < wire.OfferWindow; a.repeats = a.repeats[1:] {
+		if a.repeats[0].IsPooled() {
+			a.unsettled = append(a.unsettled, a.repeats[0])
+		}
+	}
+	if len(a.repeats) == 0 {
+		a.repeats = nil
 	}
 	offered := a.unsettled[previousCount:]
 	if len(offered) == 0 {

@@ -47,6 +47,8 @@ const (
 	// (journal/gossip-latency.md). Links are checked every announceTickInterval.
 	announceInterval     = 400 * time.Millisecond
 	announceTickInterval = 50 * time.Millisecond
+	// repeatInterval is the period of repeatOffers. A full buffer's offers then take about 10 KB/s of each link.
+	repeatInterval = 5 * time.Second
 	// sweepInterval is the period of timeouts, dialing and progress.
 	sweepInterval = 250 * time.Millisecond
 	// serveRetryInterval is the period of serving while bodies wait for the uplink.

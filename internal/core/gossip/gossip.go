@@ -80,6 +80,7 @@ type Gossip struct {
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
 	nextServeAt    clock.Local
+	nextRepeatAt   clock.Local
 	// isUplinkAwaited: since the last serveAll, an answer has waited for the uplink's budget.
 	isUplinkAwaited bool
 	// Until activeUntil, links may have offers to send. flushedSerial is the inbox's last serial at the last Flush.
@@ -118,6 +119,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.pullRoster(now.Local)
 		gossip.renewAllowances(now)
 		gossip.measureBacklog(now.Local)
+		gossip.repeatOffers(now.Local)
 		gossip.dialNeighbors(now.Local)
 	}
 	if now.Local >= gossip.heads.retryAt {

@@ -55,7 +55,7 @@ func (inbox *Inbox) DeclineOffer(key message.Key, hasToken bool, holderBit uint6
 
 func (inbox *Inbox) isDeclinedSpread(short message.ShortID) bool {
 	offer, _ := inbox.declined.spread.Get(short)
-	if offer.hour < inbox.getBarHour() && inbox.now.Local.Sub(offer.addedAt) > belowBarLifetime { // Its listing may lie in a gap.
+	if inbox.isReplayExpired(offer.hour, offer.addedAt) { // Its listing may lie in a gap.
 		return false
 	}
 	return inbox.pool.headCount < offer.endHeadCount && (offer.hasToken && offer.tokenKeyCount == inbox.declined.tokenKeyCount || !inbox.pool.areTokensEnforced)

@@ -1,8 +1,8 @@
 // Package inbox decides which messages a node forwards and delivers, and in which order.
 //
-// A message without a verdict is in the pool (pool.go), and may be delivered early (early.go). Every
-// other message is delivered by its position in the chain (slot.go, schedule.go), unless that falls below
-// the floor first (gap.go) or exceeds a download budget (budget.go, skip.go). These invariants hold:
+// A message without a verdict is in the pool (pool.go), and may be delivered early if it is an original first message
+// (early.go). Every other message is delivered by its position in the chain (slot.go, schedule.go), unless that falls
+// below the floor first (gap.go) or exceeds a download budget (budget.go, skip.go). These invariants hold:
 //
 //   - Each logged message has a done position or an early key, or lies after the stored Progress.LogEnd.
 //   - A message is logged only after its predecessor is, or after a gap over the predecessor is durable.
@@ -172,14 +172,16 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 	if inbox.now = inbox.selectTime(now); inbox.IsRestoring() || inbox.change.epoch != nil {
 		return nil
 	}
-	previousEnd := inbox.Chain.Head().Listed.End
+	previousEnd, wasFresh := inbox.Chain.Head().Listed.End, inbox.Chain.IsFresh(now.Local)
 	result, err := inbox.Chain.AddCheckpoint(now, checkpoint)
 	switch {
 	case err != nil:
 		inbox.Counters.Increment(counter.CheckpointInvalid)
 		return err
 	case result == follower.ResultHead:
-		inbox.Counters.Increment(counter.CheckpointReceived)
+		if inbox.Counters.Increment(counter.CheckpointReceived); !wasFresh {
+			inbox.pool.resumedAt = now.Local
+		}
 		inbox.recordHead(checkpoint, previousEnd)
 		inbox.openPositions(checkpoint, checkpoint.Listed, PriorityUrgent, maxUrgentCount)
 		inbox.applyVerdictsToPool(checkpoint)

@@ -47,12 +47,12 @@ type pool struct {
 	byShort           map[message.ShortID]*Entry
 	byToken           map[chain.TokenPrefix]*Entry
 	bufferedCount     int
-	// deliveredSuccessors is indexed by the predecessor. A second successor of one awaits its verdict.
-	deliveredSuccessors map[message.ShortID]*Entry
-	// stalledCount of the buffered entries were overdue at the last sweep, and could not be delivered.
+	// stalledCount of the buffered entries were overdue at the last sweep.
 	stalledCount int
 	// headCount is the number of heads that this process has applied.
-	headCount         uint32
+	headCount uint32
+	// resumedAt is the arrival of the first head since the chain was last stale.
+	resumedAt         clock.Local
 	refusedAt         recent.Map[message.Key, clock.Local]
 	areTokensEnforced bool
 	// tokenModulus is that of the key under which the entries' tokens are valid.
@@ -61,7 +61,7 @@ type pool struct {
 
 func newPool() pool {
 	return pool{
-		byShort: map[message.ShortID]*Entry{}, byToken: map[chain.TokenPrefix]*Entry{}, deliveredSuccessors: map[message.ShortID]*Entry{},
+		byShort: map[message.ShortID]*Entry{}, byToken: map[chain.TokenPrefix]*Entry{},
 		refusedAt: recent.Map[message.Key, clock.Local]{Capacity: refusalCapacity},
 	}
 }
@@ -130,10 +130,39 @@ func (inbox *Inbox) HasPoolRoom(hasToken bool) bool {
 	return hasRoom(inbox.CountPooled(), maxPooledCount, hasToken)
 }
 
-// AwaitsBufferRoom reports whether the bodies of requestCount open requests could fill the pool's memory, and
-// most of that becomes free within verdictTimeout. Orphans that stay thus hold up no download for longer.
+// HasBufferRoom reports whether the pool can take one more message that NeedsListing.
+func (inbox *Inbox) HasBufferRoom(hasToken bool) bool {
+	return hasRoom(inbox.pool.bufferedCount, maxBufferedCount, hasToken)
+}
+
+// AwaitsBufferRoom reports whether the bodies of requestCount open requests could fill the pool's memory, and most of that becomes
+// free within verdictTimeout. An offer does not show whether it needs that memory, so bodies that stay must hold up no download.
 func (inbox *Inbox) AwaitsBufferRoom(requestCount int, hasToken bool) bool {
-	return !hasRoom(inbox.pool.bufferedCount+requestCount, maxBufferedCount, hasToken) && inbox.pool.stalledCount < maxBufferedCount/4
+	return !hasRoom(inbox.pool.bufferedCount+requestCount, maxBufferedCount, hasToken) && inbox.pool.stalledCount < maxBufferedCount/4 &&
+		inbox.Chain.IsFresh(inbox.now.Local)
+}
+
+func (inbox *Inbox) isStalled(entry *Entry) bool {
+	return entry.IsPooled() && entry.body != nil && inbox.now.Local.Sub(entry.AddedAt) >= verdictTimeout
+}
+
+// ListStalled returns the overdue entries whose bodies are in memory, oldest first. A neighbor with a full buffer may have refused them.
+func (inbox *Inbox) ListStalled() (stalled []*Entry) {
+	if inbox.pool.stalledCount == 0 {
+		return nil
+	}
+	for _, entry := range inbox.pool.queue {
+		if inbox.isStalled(entry) {
+			stalled = append(stalled, entry)
+		}
+	}
+	return stalled
+}
+
+// isReplayExpired reports whether a message that may be a replay has had no verdict from running directories for belowBarLifetime.
+func (inbox *Inbox) isReplayExpired(hour message.Hour, addedAt clock.Local) bool {
+	now := inbox.now.Local
+	return now.Sub(max(addedAt, inbox.pool.resumedAt)) > belowBarLifetime && inbox.Chain.IsFresh(now) && hour < inbox.getBarHour()
 }
 
 // GetOldestPooledAge returns how long the oldest message in the pool has awaited its verdict, or 0.
@@ -198,16 +227,19 @@ func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
 		inbox.Counters.Increment(counter.MessageRejected)
 		return ResultRefused
 	}
-	isDeliverable := false
+	isDeliverable, awaitsLookup := false, false
 	if !inbox.earlyKeys.contains(key.Short) {
 		found, err := inbox.FindLogged(added.Fingerprint(), added.Form())
 		if found.IsLogged {
 			inbox.pool.refusedAt.Set(key, inbox.now.Local) // RateOffer does not find another version.
 			return ResultDuplicate
 		}
-		isDeliverable = err == nil && isOriginalFirst(added) && inbox.isAboveBar(added, inbox.getBarHour())
+		if !NeedsListing(added) && inbox.isAboveBar(added, inbox.getBarHour()) {
+			isDeliverable, awaitsLookup = err == nil, err != nil
+		}
 	}
-	if !isDeliverable && !hasRoom(inbox.pool.bufferedCount, maxBufferedCount, added.HasToken()) {
+	// A message that only awaits a read may use the reserved half, so that waiting successors stop no early delivery.
+	if !isDeliverable && !inbox.HasBufferRoom(added.HasToken() || awaitsLookup) {
 		inbox.pool.refusedAt.Set(key, inbox.now.Local)
 		inbox.Counters.Increment(counter.MessageRejected)
 		return ResultRefused
@@ -240,9 +272,6 @@ func (inbox *Inbox) removePooled(entry *Entry, next entryState) {
 	delete(p.byShort, inbox.GetKey(entry.Fingerprint).Short)
 	if entry.Token != 0 {
 		delete(p.byToken, entry.Token)
-	}
-	if p.deliveredSuccessors[entry.predecessor] == entry {
-		delete(p.deliveredSuccessors, entry.predecessor)
 	}
 	if entry.body != nil {
 		p.bufferedCount--
@@ -281,7 +310,7 @@ func (inbox *Inbox) applyVerdictsToPool(head *chain.Checkpoint) {
 		if other := p.byToken[rejection.Token]; other != nil && other != entry {
 			inbox.dropPooled(other)
 		}
-		// Directories that omit a predecessor must not stop the delivery of its channel.
+		// It can be listed after its pooled predecessor, without a repeat.
 		if entry != nil && rejection.Reason == chain.ReasonOrphan && p.byShort[entry.predecessor] != nil {
 			continue
 		}
@@ -305,12 +334,12 @@ func (inbox *Inbox) mayHaveMissedVerdict(entry *Entry) bool {
 // sweepPool drops the entries whose stay has ended, and returns the first log position that the others need.
 func (inbox *Inbox) sweepPool() Position {
 	p, keptFrom := &inbox.pool, inbox.Log.End()
-	barHour, firstOpenHour := inbox.getBarHour(), inbox.Chain.Head().FirstOpenHour
+	firstOpenHour := inbox.Chain.Head().FirstOpenHour
 	p.queue = slices.DeleteFunc(p.queue, func(entry *Entry) bool {
 		age, hour := inbox.now.Local.Sub(entry.AddedAt), entry.Fingerprint.Hour
 		switch {
 		case !entry.IsPooled():
-		case hour < firstOpenHour, hour < barHour && age > belowBarLifetime, p.headCount-entry.addedHeadCount > maxPooledHeadCount,
+		case hour < firstOpenHour, inbox.isReplayExpired(hour, entry.AddedAt), p.headCount-entry.addedHeadCount > maxPooledHeadCount,
 			(entry.Token != 0 || entry.isRestored) && p.headCount-entry.addedHeadCount > maxDoubtfulHeadCount,
 			p.headCount-entry.addedHeadCount > maxUnjudgedHeadCount && inbox.mayHaveMissedVerdict(entry):
 			inbox.dropPooled(entry)
