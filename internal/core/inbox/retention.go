@@ -3,6 +3,8 @@ package inbox
 import (
 	"slices"
 	"sort"
+
+	"treecast/internal/format/chain"
 )
 
 // Beyond maxMarkCount marks, they are merged into about coarseMarkCount. A relay then keeps that fraction of the history too long.
@@ -71,12 +73,34 @@ func (inbox *Inbox) applyRetention(pooledFrom Position) {
 	}
 	inbox.Log.SetRetention(head.Time, keptFrom)
 	// After a restart, the checkpoints match the log's tail to the positions that the stored Progress lacks.
-	inbox.Chain.DropBefore(min(head.Floor, inbox.Log.StoredProgress().Done.FindMissing(0).First))
+	firstNeeded := min(head.Floor, inbox.Log.StoredProgress().Done.FindMissing(0).First)
+	inbox.Chain.DropBefore(firstNeeded)
 	if !inbox.hasOpenGapHours() {
 		inbox.openGaps = nil
 	}
-	span := inbox.GetRenewalSpan()
-	if hour := max(head.FirstOpenHour, span) - span; hour > inbox.persistence.forgottenHour {
+	inbox.forgetUnlistedHours(firstNeeded)
+}
+
+// forgetUnlistedHours drops the keys of the hours that no version of a message can have which is listed from first on,
+// now or later. The keys tell the node what it has delivered, and are a relay's only way to find what it must serve.
+func (inbox *Inbox) forgetUnlistedHours(first chain.Position) {
+	head, span := inbox.Chain.Head(), inbox.GetRenewalSpan()
+	firstHour := head.FirstOpenHour
+	if firstHour <= inbox.persistence.forgottenHour+span {
+		return
+	}
+	if first < head.Listed.End {
+		checkpoint, _ := inbox.Chain.ReadCheckpoint(first) // A later sweep repeats a failed read.
+		if checkpoint == nil || !inbox.Chain.IsVerified(first) {
+			return
+		}
+		// FirstOpenHour bounds only the listings of later checkpoints.
+		firstHour = min(firstHour, checkpoint.FirstOpenHour)
+		for index := range checkpoint.Listings {
+			firstHour = min(firstHour, checkpoint.Listings[index].Hour)
+		}
+	}
+	if hour := max(firstHour, span) - span; hour > inbox.persistence.forgottenHour {
 		inbox.persistence.forgottenHour = hour
 		inbox.Log.ForgetHoursBefore(hour)
 		inbox.forgetMigratedGapsBefore(hour)
