@@ -33,6 +33,8 @@ type loadedCluster struct {
 
 	mutex  sync.Mutex
 	stored payloadSet
+	// firstIDs are those of the stored tips with sequence 1.
+	firstIDs []string
 	// acceptances are in the order of acceptedAt.
 	acceptances []acceptance
 }
@@ -72,7 +74,9 @@ func (cluster *loadedCluster) sendTip(sender devnet.Node, tipIndex int) {
 	}
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	cluster.stored[receipt.ID] = string(submission.Payload)
+	if cluster.stored[receipt.ID] = string(submission.Payload); receipt.Sequence == 1 {
+		cluster.firstIDs = append(cluster.firstIDs, receipt.ID)
+	}
 	cluster.workers.Go(func() {
 		if final, err := sender.Client.WaitUntilFinal(cluster.ctx, receipt); err != nil || final.State != client.StateAccepted {
 			cluster.reportFailure("%s is %q with error %v; expected accepted", submission.Payload, final.State, err)
@@ -95,6 +99,16 @@ func (cluster *loadedCluster) getProgress() (payloadSet, []acceptance) {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	return maps.Clone(cluster.stored), slices.Clone(cluster.acceptances)
+}
+
+func (cluster *loadedCluster) hasSingleTips(node devnet.Node) bool {
+	messages, err := node.WaitForMessages(cluster.ctx, 1)
+	checkNoError(cluster.t, err)
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	return !slices.ContainsFunc(cluster.firstIDs, func(id string) bool {
+		return !slices.ContainsFunc(messages, func(entry client.Entry) bool { return entry.ID == id })
+	})
 }
 
 func (cluster *loadedCluster) hasAcceptedTipFrom(start time.Time) bool {
@@ -249,15 +263,16 @@ func TestTwoOfSixDirectoriesAreKilledAndReplaced(t *testing.T) {
 	cluster.checkNothingIsLost(cluster.Nodes)
 }
 
-func TestTipsAreDeliveredButPendingWithoutDirectories(t *testing.T) {
+func TestSingleTipsAreDeliveredButPendingWithoutDirectories(t *testing.T) {
 	cluster := startLoadedCluster(t, 14)
 	cluster.killNodes(0, 1, 2, 3)
 	killedAt := time.Now()
 	time.Sleep(follower.StaleTimeout)
 	cluster.stopLoad()
 	time.Sleep(follower.EffectDelay)
-	stored, _ := cluster.getProgress()
-	stored.checkDeliveries(cluster.ctx, t, cluster.Nodes[4:])
+	for _, node := range cluster.Nodes[4:] {
+		waitUntil(cluster.ctx, t, fmt.Sprintf("node %d has every single tip", node.Index), func() bool { return cluster.hasSingleTips(node) })
+	}
 	if cluster.hasAcceptedTipFrom(killedAt) {
 		t.Fatal("a tip was accepted without directories")
 	}

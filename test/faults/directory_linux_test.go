@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -138,7 +139,7 @@ func degradeLeaders(network *Network, nodes Group) {
 	}
 }
 
-// Without a quorum of directories, tips are delivered but stay pending. They are accepted within 30 s of its return.
+// Without a quorum of directories, tips stay pending, and only first tips are delivered. All are delivered and accepted within 30 s of its return.
 func TestTipsOutlastTheLossOfTheQuorum(t *testing.T) {
 	networktest.RunScenarios(t, []Scenario{
 		{Name: "OutageOf40Seconds", Spec: Spec{Relays: 20}, Run: stopAllDirectories(40*second, 0)},
@@ -203,9 +204,13 @@ func stopAllDirectories(outage time.Duration, fastFeedCount int) func(*Network, 
 		time.Sleep(outage - deliveryTimeout)
 		tips := network.ListTips(killedAt).SelectStored()
 		network.CheckPending(deliveryTimeout, tips...)
-		nodes[6:].WaitForTips(deliveryTimeout, tips...)
+		successors := slices.DeleteFunc(slices.Clone(tips), isFirstTip)
+		nodes[6:].WaitForTips(deliveryTimeout, slices.DeleteFunc(slices.Clone(tips), func(tip *Tip) bool { return !isFirstTip(tip) })...)
+		checkUndelivered(nodes[6:], successors...)
 		nodes[:6].Launch()
-		network.WaitUntilBacklogAccepted(30*second, tips...)
+		deadline := time.Now().Add(deliveryTimeout)
+		nodes[6:].WaitForTips(deliveryTimeout, successors...)
+		network.WaitUntilBacklogAccepted(time.Until(deadline), tips...)
 	}
 }
 

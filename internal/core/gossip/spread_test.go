@@ -219,23 +219,23 @@ func TestReturningPeerSkipsTheReplicatedCheckpointsOfAPeak(t *testing.T) {
 	n.assertLogEnds(n.peers, (maxHeadLag+8)*listedCount)
 }
 
-// Nobody offers a refused message again, so a returning directory would list nothing of its channel.
+// Only peer 0 has the second channel, which every other peer has refused with a full buffer.
 func TestReturningDirectoryListsABacklogOfSuccessorsThatExceedsItsMemory(t *testing.T) {
 	n := newNetwork(t)
-	messages := n.signChain(6000)
+	filling, refused := n.signChain(4097), n.signChain(1903)
 	n.isChainStopped = true
-	n.cutOff(n.getDirectory())
-	for released := range slices.Chunk(messages, 200) {
-		for _, leaf := range n.peers[:len(n.peers)-1] {
-			n.release(leaf, released...)
-		}
-		n.run(time.Second)
+	n.cutOff(n.peers[0])
+	n.release(n.peers[0], refused...)
+	for _, leaf := range n.peers[1:] {
+		n.release(leaf, filling...)
 	}
-	n.getDirectory().isCutOff = false
-	n.run(8 * time.Second)
+	n.run(10 * time.Second)
+	n.peers[0].isCutOff = false
+	n.run(30 * time.Second)
+	n.assertLogEnds(n.peers, 2)
 	n.isChainStopped = false
-	n.run(4 * time.Second)
-	n.assertLogs(n.peers, messages...)
+	n.run(15 * time.Second)
+	n.assertLogEnds(n.peers, len(filling)+len(refused))
 }
 
 func TestOrphansThatFillTheMemoryDelayOtherMessagesOnlyOnce(t *testing.T) {

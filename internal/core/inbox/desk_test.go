@@ -78,6 +78,14 @@ func (d *desk) run(duration time.Duration) {
 	}
 }
 
+// runWithHeads is run while the directories sign an empty checkpoint every second.
+func (d *desk) runWithHeads(duration time.Duration) {
+	for range duration / time.Second {
+		d.list()
+		d.run(time.Second)
+	}
+}
+
 func (d *desk) newChannel() *messagetest.Channel {
 	d.channelCount++
 	return messagetest.NewChannel(d.members.NetworkID(), strconv.Itoa(d.channelCount))

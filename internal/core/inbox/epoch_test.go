@@ -353,7 +353,7 @@ func TestMajoritysBranchIsCompleteAfterAnyMixOfBothBranches(t *testing.T) {
 		d.listBranch(abandoned, drawShape())
 		d.receive(abandoned.Checkpoints[:1+random.IntN(4)]...)
 		d.add(abandoned.Listed...)
-		d.run(12 * time.Second) // The unlisted successors are delivered early.
+		d.run(12 * time.Second)
 		d.signer = majority
 		d.listBranch(majority, append(drawShape(), 0, 0))
 		both := slices.Concat(abandoned.Checkpoints, majority.Checkpoints)
@@ -368,8 +368,9 @@ func TestMajoritysBranchIsCompleteAfterAnyMixOfBothBranches(t *testing.T) {
 			}
 		}
 		d.fetchBranch(majority)
-		if expected := len(abandoned.Listed) + len(majority.Listed); int(d.log.End()) != expected || d.CountPooled() != len(abandoned.Listed) {
-			t.Errorf("seed %d: %d messages are logged and %d pooled; expected %d and %d", seed, d.log.End(), d.CountPooled(), expected, len(abandoned.Listed))
+		expected, pooledCount := len(abandoned.Listed)+len(majority.Listed), d.CountPooled()
+		if d.list(abandoned.Listed...); int(d.log.End()) != expected || pooledCount != len(abandoned.Listed) {
+			t.Errorf("seed %d: %d messages are logged and %d were pooled; expected %d and %d", seed, d.log.End(), pooledCount, expected, len(abandoned.Listed))
 		}
 	}
 }

@@ -131,6 +131,8 @@ func TestDeskWithAGapDeliversNewTipsButNoSkippedOneWhileTheDirectoriesAreDown(t 
 	d.crash()
 	d.add(channel[0], single, channel[2])
 	d.run(time.Minute)
+	d.assertLog(nil, nil, channel[1], single)
+	d.list(channel[2])
 	d.assertLog(nil, nil, channel[1], single, channel[2])
 }
 

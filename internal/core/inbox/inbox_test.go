@@ -25,21 +25,6 @@ func TestOnlyAFirstMessageIsDeliveredBeforeItsListing(t *testing.T) {
 	}
 }
 
-func TestChannelsAndRenewalsAreDeliveredWithoutDirectories(t *testing.T) {
-	d := newDesk(t)
-	_, renewed := d.newChannel().SignVersions(hour-1, hour, 3)
-	orphan := d.newChannel().SignMany(hour, 2)[1]
-	d.add(renewed[2], orphan, renewed[1], renewed[0])
-	d.run(11 * time.Second)
-	d.assertLog(renewed...)
-	d.crash()
-	if d.run(26 * time.Hour); d.CountPooled() != len(renewed) {
-		t.Fatalf("%d messages are still offered after a restart and a day; expected %d", d.CountPooled(), len(renewed))
-	}
-	d.list(renewed...)
-	d.assertLog(renewed...)
-}
-
 func TestReplayIntoAGapIsNotDelivered(t *testing.T) {
 	d := newDesk(t)
 	messages := d.newChannel().SignMany(hour, 2)
@@ -49,7 +34,7 @@ func TestReplayIntoAGapIsNotDelivered(t *testing.T) {
 	d.run(time.Second)
 	d.crash()
 	d.add(messages[0])
-	d.run(62 * time.Second)
+	d.runWithHeads(62 * time.Second)
 	d.assertLog(nil, nil, messages[1])
 	if gap, _ := d.log.ReadGap(1); gap.Tag != messages[0].Tag() || gap.Sequence != 1 || d.IsPooled(messages[0].ID()) {
 		t.Errorf("the second gap is %+v, or the replay is still pooled", gap)
@@ -113,7 +98,7 @@ func TestOnlyTheListedBranchOfAForkIsDelivered(t *testing.T) {
 	d.assertLog(first, listed)
 }
 
-func TestOmittedPredecessorDoesNotStopItsChannel(t *testing.T) {
+func TestOrphanStaysPooledOnlyWithItsPredecessor(t *testing.T) {
 	d := newDesk(t)
 	messages, orphan := d.newChannel().SignMany(hour, 2), d.newChannel().SignMany(hour, 2)[1]
 	d.add(messages[0], messages[1], orphan)
@@ -122,6 +107,7 @@ func TestOmittedPredecessorDoesNotStopItsChannel(t *testing.T) {
 		t.Error("an orphan that was set aside is pooled or downloaded again")
 	}
 	d.run(11 * time.Second)
+	d.list(messages...)
 	d.assertLog(messages...)
 }
 

@@ -237,7 +237,7 @@ func TestDeclinedMessageLeavesThePoolAfterAGapLikeAFetchedOne(t *testing.T) {
 	d.add(fetched)
 	d.listBelowFloor(messages...)
 	for _, expected := range []bool{true, false} {
-		if d.run(40 * time.Second); d.IsPooled(declined.ID()) != expected || d.IsPooled(fetched.ID()) != expected {
+		if d.runWithHeads(40 * time.Second); d.IsPooled(declined.ID()) != expected || d.IsPooled(fetched.ID()) != expected {
 			t.Errorf("IsPooled is %t for the declined message, and %t for the fetched one; expected %t", d.IsPooled(declined.ID()), d.IsPooled(fetched.ID()), expected)
 		}
 	}

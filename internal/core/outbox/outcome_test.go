@@ -365,8 +365,10 @@ func TestUpgradedChannelContinuesOnlyIfItsLastAcceptedBroadcastWasImported(t *te
 	}
 }
 
-func TestFeedAndSuccessorsContinueForTenMinutesWithoutDirectories(t *testing.T) {
-	const roundCount, feedRate = 600, 20
+// They fill 95% of the pool's buffer.
+func TestFeedAndSuccessorsAreStoredForThreeMinutesWithoutDirectories(t *testing.T) {
+	const roundCount, feedRate = 192, 20
+	var received []*message.Message
 	f := newFixture(t)
 	f.sentVersions = map[message.ID]*message.Message{}
 	for f.round < roundCount {
@@ -380,8 +382,15 @@ func TestFeedAndSuccessorsContinueForTenMinutesWithoutDirectories(t *testing.T) 
 		f.runUntil(f.round + 1)
 		for _, sent := range slices.AppendSeq(f.TakeReleases(f.getTime()), maps.Values(f.sentVersions)) {
 			f.receive(sent)
+			received = append(received, sent)
 		}
 		clear(f.sentVersions)
+	}
+	if f.runUntil(f.round + 12); f.log.End() != 2 {
+		t.Errorf("%d broadcasts were delivered without a listing; expected the first of each channel", f.log.End())
+	}
+	for listed := range slices.Chunk(received, chain.MaxVerdictCount) {
+		f.publishCheckpoint(listed...)
 	}
 	if f.runUntil(f.round + 12); f.log.End() != roundCount*feedRate+roundCount/burstSize {
 		t.Errorf("%d broadcasts were delivered; expected %d", f.log.End(), roundCount*feedRate+roundCount/burstSize)

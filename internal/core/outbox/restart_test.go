@@ -1,7 +1,6 @@
 package outbox_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
-	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -55,14 +53,14 @@ func TestBroadcastWhoseSequenceIsTakenFailsWithItsSuccessors(t *testing.T) {
 	}
 }
 
-func TestSequenceThatWasSignedTwiceIsDeliveredOnceWhileTheDirectoriesAreDown(t *testing.T) {
+func TestSequenceThatWasSignedTwiceIsNotDeliveredWhileTheDirectoriesAreDown(t *testing.T) {
 	f := newFixture(t)
 	withheld, second := f.signSequenceTwice()
 	logEnd := f.log.End()
 	f.receive(second)
 	f.receive(withheld)
-	if f.runUntil(f.round + 30); f.log.End() != logEnd+1 || f.log.GetMessage(logEnd) != second {
-		t.Errorf("%d messages with sequence %d are delivered; expected only the first to arrive", f.log.End()-logEnd, second.Sequence())
+	if f.runUntil(f.round + 30); f.log.End() != logEnd {
+		t.Errorf("%d messages with sequence %d are delivered; expected 0", f.log.End()-logEnd, second.Sequence())
 	}
 }
 
@@ -74,11 +72,9 @@ func TestSequenceIsDeliveredOnceIfTheChainListsTheOtherBranch(t *testing.T) {
 	f.runUntil(f.round + 30)
 	f.receive(second)
 	f.publishCheckpoint(second)
-	var violation error
-	if f.runUntil(f.round + 30); f.log.End() > logEnd+1 {
-		violation = fmt.Errorf("sequence %d is delivered twice", second.Sequence())
+	if f.runUntil(f.round + 30); f.log.End() != logEnd+1 || f.log.GetMessage(logEnd) != second {
+		t.Errorf("%d messages with sequence %d are delivered; expected only the listed one", f.log.End()-logEnd, second.Sequence())
 	}
-	knownbug.ExpectFailure(t, "machine-snapshot-reuses-sequence", violation)
 }
 
 func TestSearchWaitsForTheAttemptsOfARosterThatIsActivatedAfterTheStart(t *testing.T) {
