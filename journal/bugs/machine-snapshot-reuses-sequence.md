@@ -1,9 +1,9 @@
-# A snapshot of a whole desk can reuse a sequence (open)
+# Open: a snapshot of a whole desk can reuse a sequence if a new epoch voids its first use
 
 This is what remains of [the reused sequences](restored-outbox-reuses-sequence.md). A snapshot that includes the nonce file and keeps its birth time passes for the latest state.
 If the lost state had signed a broadcast that the search cannot find, the channel signs that sequence again.
 
-**Why no fix is possible.** Assume what the API promises: a channel's sequences are consecutive, and the receipt and all readers show the same one. Let the channel be at sequence n − 1 when the machine is copied.
+**Why the sender cannot avoid it.** Assume what the API promises: a channel's sequences are consecutive, and the receipt and all readers show the same one. Let the channel be at sequence n − 1 when the machine is copied.
 
 | Run | History |
 |---|---|
@@ -15,7 +15,7 @@ If the lost state had signed a broadcast that the search cannot find, the channe
 2. R must deliver W with sequence n in C, by P1. Let the colluders in B release W to R likewise, while the desk is cut off and before N leaves. R cannot tell the runs apart, and delivers it.
 3. N is stored by then. If readers take a second message for n, R has that sequence twice. If they do not, they lose N or W, whichever comes later, and the colluders can give each to half of them.
 
-So a design either ends every channel at every restart and suspension, or can repeat a sequence, or can lose a stored tip at some readers. We repeat it: readers get both tips, with two IDs.
+So a design either ends every channel at every restart and suspension, or can repeat a sequence, or can lose a stored tip at some readers. We take the third: the chain lists one of the two, and readers deliver only that one.
 
 | Option | Result |
 |---|---|
@@ -25,14 +25,13 @@ So a design either ends every channel at every restart and suspension, or can re
 | Readers drop a sequence that they have | Not built. It loses the accepted tip, and any member could split the network with a fork |
 | Skip sequences at every start | Not built. Two restorations of one snapshot skip alike, and readers would get a gap at each restart |
 
-`TestSequenceIsDeliveredOnceIfTheChainListsTheOtherBranch` shows the bug. Overwriting the nonce file after
-such a restoration avoids it.
+Overwriting the nonce file after such a restoration avoids the second signature.
 
-**What the outbox does with the chain.** It takes the third choice, but explicitly: the chain lists one of W and N, and the sender reports the other as failed. An unknown successor in a checkpoint or in the pool proves the
+**What the outbox does with the chain.** The chain lists one of W and N, and the sender reports the other as failed. An unknown successor in a checkpoint or in the pool proves the
 restoration, and ends all stored channels. Making stored channels wait for a fresh checkpoint would narrow that, and was rejected, because any restart during an outage of the directories would stop a feed.
 
-**What the inbox does.** Without verdicts, it delivers only the first of two pooled successors of one message. The test is `TestSequenceThatWasSignedTwiceIsDeliveredOnceWhileTheDirectoriesAreDown`.
-A reader still gets both if the chain then lists the other, because P1 covers that one. So does one that has restarted between the two, or that gets the unlisted one in a later outage, because the log has no index by predecessor.
-Only delivery by position alone would close the bug, and it would let the directories stop every channel.
+**What the inbox does.** It [delivers a successor only by its position](unlisted-successor-reorders-channel.md). The tests are `TestSequenceIsDeliveredOnceIfTheChainListsTheOtherBranch`
+and `TestSequenceThatWasSignedTwiceIsNotDeliveredWhileTheDirectoriesAreDown`.
 
-A second log key per successor, made from its predecessor's ID, would remove the cases of the restart and the later outage. It was not built: it doubles the keys of channels, changes the key files, and leaves the case of the test.
+**What remains.** A reader delivers W by its position, a new epoch voids that position, and its directories list N first. The reader must deliver N, which is accepted, and cannot take W back.
+Awaiting W's replication would only narrow that, because an epoch after a lost quorum voids replicated positions too. Expected failure: `TestSequenceIsDeliveredOnceIfANewEpochListsTheOtherBranch`.
