@@ -13,7 +13,7 @@ It did not keep its promise either: an idle channel, one undeliverable feed or 4
 
 - A node with a full buffer discards a successor, and a link offered each tip once. A tip could thus stay at its sender's neighbors until a link was replaced. Nodes now offer overdue buffered tips again while checkpoints arrive.
 - A desk with a gap dropped tips of the gap's hours after a minute, and their senders repeated them. That minute now counts only while checkpoints arrive.
-- A first tip that awaits a read of the keys may use the buffer's reserved half. A full buffer would otherwise have discarded it.
+- A first tip that awaits a read of the keys, or 10 s at a desk with a gap, may use the buffer's reserved half. A full buffer would otherwise have discarded it.
 
 **Rejected.** Checking the refusal by the body's hour stops only this one schedule. Evicting orphans for other tips gains nothing, because a member can fill the buffer with a valid channel.
 

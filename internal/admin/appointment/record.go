@@ -8,9 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
@@ -76,6 +79,10 @@ type FirstDirectory struct {
 	DataDir string
 }
 
+// firstEpochClockTolerance is how far this host's clock may be ahead of the network's. A network starts
+// with all earlier hours closed, because each hour with a message costs every node a file and a lookup.
+const firstEpochClockTolerance = 7 * 24 * time.Hour
+
 // CreateFirstEpoch creates the directories' databases, and signs and stores epoch 1.
 func (record Record) CreateFirstEpoch(operator keys.OperatorPrivate, members []FirstDirectory) error {
 	var directories []chain.Directory
@@ -88,7 +95,8 @@ func (record Record) CreateFirstEpoch(operator keys.OperatorPrivate, members []F
 		public := ed25519.NewKeyFromSeed(member.KeySeed[:]).Public().(ed25519.PublicKey)
 		directories = append(directories, chain.Directory{Member: member.Member, Key: chain.DirectoryKey(public)})
 	}
-	epoch, err := chain.SignEpoch(operator, 0, nil, chain.Header{}, chain.IndexInherited, directories)
+	base := chain.Header{FirstOpenHour: message.GetHour(clock.Network(time.Now().Add(-firstEpochClockTolerance).UnixNano()))}
+	epoch, err := chain.SignEpoch(operator, 0, nil, base, chain.IndexInherited, directories)
 	if err == nil {
 		err = store.WriteFileAtomically(record.getPath(firstEpochFileName), epoch.Bytes(), config.SecretFileMode)
 	}

@@ -117,7 +117,7 @@ func (d *desk) listBelowFloor(messages ...*message.Message) {
 	d.list()
 }
 
-// assertLog requires the log to be expected, with nil for a gap.
+// assertLog requires the log to be expected, with nil for a gap or a replica.
 func (d *desk) assertLog(expected ...*message.Message) {
 	d.t.Helper()
 	if int(d.log.End()) != len(expected) {

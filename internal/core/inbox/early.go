@@ -6,20 +6,27 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 )
 
 // verdictTimeout is the age from which a pooled message counts as overdue.
 const verdictTimeout = 10 * time.Second
 
-// maxUnpooledKeyCount bounds the early keys of dropped entries. The log's own keys still cover any beyond it.
-const maxUnpooledKeyCount = MaxEarlyKeyCount - maxPooledCount
+const (
+	// maxUnpooledKeyCount bounds the early keys of dropped entries. The log's own keys still cover any beyond it.
+	maxUnpooledKeyCount = MaxEarlyKeyCount - maxPooledCount
+	// maxEvictedRangeCount bounds Progress.EvictedKeys, which keeps the newest. Only a listed message separates two ranges.
+	maxEvictedRangeCount = 1 << 16
+)
 
 // earlyKeySet has the early keys of the messages that are no longer pooled. A repeat or a renewal of one can still be listed.
 type earlyKeySet struct {
 	byShort map[message.ShortID]EarlyKey
 	// sorted caches the result of list, and is nil after a change.
 	sorted []EarlyKey
+	// evicted is Progress.EvictedKeys.
+	evicted chain.RangeSet
 }
 
 func newEarlyKeySet() earlyKeySet { return earlyKeySet{byShort: map[message.ShortID]EarlyKey{}} }
@@ -32,9 +39,25 @@ func (set *earlyKeySet) contains(short message.ShortID) bool {
 func (set *earlyKeySet) add(short message.ShortID, key EarlyKey) {
 	if len(set.byShort) >= maxUnpooledKeyCount {
 		median := set.list()[maxUnpooledKeyCount/2].Position
+		for _, older := range set.list()[:maxUnpooledKeyCount/2] {
+			set.evicted.Add(getLogRange(older.Position, older.Position+1))
+		}
+		set.limitEvicted()
 		set.deleteFunc(func(other EarlyKey) bool { return other.Position < median })
 	}
 	set.byShort[short], set.sorted = key, nil
+}
+
+// removeEvicted follows the listing of the message at logged.
+func (set *earlyKeySet) removeEvicted(logged Position) {
+	if set.evicted.Contains(chain.Position(logged)) {
+		set.evicted.Remove(getLogRange(logged, logged+1))
+		set.limitEvicted()
+	}
+}
+
+func (set *earlyKeySet) limitEvicted() {
+	set.evicted = set.evicted[max(len(set.evicted)-maxEvictedRangeCount, 0):]
 }
 
 func (set *earlyKeySet) take(short message.ShortID) (EarlyKey, bool) {
@@ -111,6 +134,8 @@ func (inbox *Inbox) deliverOverdue() {
 
 func (inbox *Inbox) retryEarlyDelivery(entry *Entry) {
 	switch found, err := inbox.FindLogged(entry.Fingerprint, message.FormRenewed); {
+	case found.IsLogged && inbox.mayBeUnlisted(found.Position):
+		entry.position, entry.isDelivered = found.Position, true
 	case found.IsLogged:
 		inbox.dropPooled(entry)
 	case err == nil && inbox.isAboveBar(entry.body, inbox.getOverdueBarHour(entry)):

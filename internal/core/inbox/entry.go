@@ -98,9 +98,9 @@ func (inbox *Inbox) ReadEntry(entry *Entry) (*message.Message, error) {
 	return body, err
 }
 
-// ReadLogged is ReadEntry for any version of a delivered message.
+// ReadLogged is ReadEntry for a version of a delivered message that fills a position with fingerprint.
 func (inbox *Inbox) ReadLogged(fingerprint message.Fingerprint) (*message.Message, error) {
-	found, err := inbox.FindLogged(fingerprint, message.FormRenewed)
+	found, err := inbox.findRetainedVersion(fingerprint)
 	if !found.IsLogged {
 		return nil, err
 	}

@@ -4,8 +4,9 @@
 // (early.go). Every other message is delivered by its position in the chain (slot.go, schedule.go), unless that falls
 // below the floor first (gap.go) or exceeds a download budget (budget.go, skip.go). These invariants hold:
 //
-//   - Each logged message has a done position or an early key, or lies after the stored Progress.LogEnd.
+//   - Each logged message has a done position or an early key, which may be evicted, or lies after the stored Progress.LogEnd.
 //   - A message is logged only after its predecessor is, or after a gap over the predecessor is durable.
+//   - A relay can serve each position from the floor on whose message it has delivered and marked done (replica.go).
 //   - An early delivery has an hour from the bar on, so no gap covers it and no key of it can be lost.
 //
 // Nothing here can tell which messages are the node's own.
@@ -80,8 +81,10 @@ type Inbox struct {
 	// skippedSequences has the highest sequence of each tag in migrated.ChannelGaps.
 	skippedSequences map[message.Tag]uint32
 
-	history     historyOrder
-	retention   retentionMarks
+	history   historyOrder
+	retention retentionMarks
+	// keptFrom is the last value passed to Log.SetRetention.
+	keptFrom    Position
 	replication replication
 	persistence persistence
 	change      branchChange
@@ -213,10 +216,16 @@ func (inbox *Inbox) findVersion(fingerprint message.Fingerprint, form message.Fo
 		return LoggedVersion{IsLogged: true, Hour: key.Hour, Position: position}, nil
 	case err != nil || form == message.FormFixed:
 		return LoggedVersion{}, err
-	case form == message.FormOriginal && !inbox.Log.IsMarkedRenewed(key.Short):
-		return inbox.Log.FindVersion(key.Short, key.Hour+1)
 	}
-	return inbox.Log.FindVersion(key.Short, 0)
+	var firstHour message.Hour
+	if form == message.FormOriginal && !inbox.Log.IsMarkedRenewed(key.Short) {
+		firstHour = key.Hour + 1
+	}
+	found, err := inbox.Log.FindVersion(key.Short, firstHour)
+	if found.IsLogged {
+		return found, nil
+	}
+	return found, err
 }
 
 func (inbox *Inbox) selectTime(now clock.Instant) clock.Instant {

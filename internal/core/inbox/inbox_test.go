@@ -81,9 +81,10 @@ func TestEarlyKeyOutlastsItsEntryAndTheKeyFiles(t *testing.T) {
 	d.list(renewed...)
 	d.add(renewed[0], originals[0])
 	d.run(time.Minute)
-	if d.log.Start() != 1 || d.log.End() != 1 || d.CountMissing() != 0 {
-		t.Errorf("the log has the entries %d to %d, and lacks %d; expected one removed entry", d.log.Start(), d.log.End(), d.CountMissing())
+	if d.assertLog(originals[0], nil); d.log.Start() != 1 || d.CountMissing() != 0 {
+		t.Errorf("the log starts at %d, and lacks %d; expected one removed entry and its replica", d.log.Start(), d.CountMissing())
 	}
+	d.assertServes(renewed[0])
 }
 
 func TestOnlyTheListedBranchOfAForkIsDelivered(t *testing.T) {

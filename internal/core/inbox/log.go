@@ -7,7 +7,7 @@ import (
 	"treecast/internal/format/message"
 )
 
-// Position numbers the entries of one node's log, starting at 0. An entry is a message or a
+// Position numbers the entries of one node's log, starting at 0. An entry is a message, a replica or a
 // gap. The order differs from that of chain.Position, and from node to node.
 type Position uint64
 
@@ -71,6 +71,8 @@ type Progress struct {
 	// SkipEnd follows the last position of Done that is a skip.
 	SkipEnd chain.Position
 	Void    Void
+	// EvictedKeys has the log positions of the early keys for which EarlyKeys had no room.
+	EvictedKeys chain.RangeSet
 }
 
 // MaxEarlyKeyCount bounds Progress.EarlyKeys.
@@ -123,11 +125,14 @@ type Log interface {
 	// A skip gets the key of its GetSkipFingerprint.
 	AppendMessage(appended *message.Message, appendTime clock.Network)
 	AppendGap(gap Gap, appendTime clock.Network)
+	// AppendReplica is AppendMessage for a version of a message that has been delivered. Readers of the node's API never get it.
+	AppendReplica(appended *message.Message, appendTime clock.Network)
 
 	// Find returns the position of the message with this key under Salt, even if retention has
-	// removed the entry. It has no false negatives for hours from FirstIndexedHour on.
+	// removed the entry. It has no false negatives for hours from FirstIndexedHour on. Of several entries, it prefers a retained one.
 	Find(key message.Key) (position Position, isLogged bool, err error)
-	// FindVersion is Find for the keys with short in all hours from firstHour on.
+	// FindVersion is Find for the keys with short in all hours from firstHour on. It may
+	// return a removed entry with an error, which then concerns the search for a retained one.
 	FindVersion(short message.ShortID, firstHour message.Hour) (LoggedVersion, error)
 	// ReadMessage returns nil if position is a gap, removed, damaged or past End.
 	ReadMessage(position Position) (*message.Message, error)

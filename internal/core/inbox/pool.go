@@ -98,7 +98,7 @@ func (inbox *Inbox) RateOffer(key message.Key, hasToken bool) Need {
 		return NeedNone
 	}
 	// Without an answer from the log, forwarding matters more than a second download.
-	if _, isLogged, _ := inbox.Log.Find(key); isLogged && !inbox.earlyKeys.contains(key.Short) {
+	if logged, isLogged, _ := inbox.Log.Find(key); isLogged && !inbox.earlyKeys.contains(key.Short) && !inbox.mayBeUnlisted(logged) {
 		return NeedNone
 	}
 	return NeedUnlisted
@@ -210,10 +210,18 @@ func (inbox *Inbox) applyTokenMode() {
 	}
 }
 
-// isAdmissible also takes the hours that only the chain's time has reached, because network time can step back.
 func (inbox *Inbox) isAdmissible(hour message.Hour, hasToken bool) bool {
-	head := inbox.Chain.Head()
-	return hour >= head.FirstOpenHour && hour <= message.GetHour(max(inbox.now.Network, head.Time))+1 && (hasToken || !inbox.pool.areTokensEnforced)
+	return hour >= inbox.Chain.Head().FirstOpenHour && hour <= inbox.getLastOpenHour() && (hasToken || !inbox.pool.areTokensEnforced)
+}
+
+// getLastOpenHour also counts the chain's time, because network time can step back.
+func (inbox *Inbox) getLastOpenHour() message.Hour {
+	return message.GetHour(max(inbox.now.Network, inbox.Chain.Head().Time)) + 1
+}
+
+// mayBeUnlisted reports whether a logged message without an early key can still need a verdict.
+func (inbox *Inbox) mayBeUnlisted(logged Position) bool {
+	return inbox.earlyKeys.evicted.Contains(chain.Position(logged))
 }
 
 func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
@@ -227,25 +235,27 @@ func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
 		inbox.Counters.Increment(counter.MessageRejected)
 		return ResultRefused
 	}
-	isDeliverable, awaitsLookup := false, false
-	if !inbox.earlyKeys.contains(key.Short) {
+	early, isDelivered := inbox.earlyKeys.byShort[key.Short]
+	isDeliverable, isDeliverableSoon := false, false
+	if !isDelivered {
 		found, err := inbox.FindLogged(added.Fingerprint(), added.Form())
-		if found.IsLogged {
+		if found.IsLogged && !inbox.mayBeUnlisted(found.Position) {
 			inbox.pool.refusedAt.Set(key, inbox.now.Local) // RateOffer does not find another version.
 			return ResultDuplicate
 		}
-		if !NeedsListing(added) && inbox.isAboveBar(added, inbox.getBarHour()) {
-			isDeliverable, awaitsLookup = err == nil, err != nil
-		}
+		early.Position, isDelivered = found.Position, found.IsLogged
+		isDeliverableSoon = !isDelivered && !NeedsListing(added) && inbox.isAboveBar(added, inbox.Log.FirstIndexedHour())
+		isDeliverable = isDeliverableSoon && err == nil && added.Hour() >= inbox.barHour
 	}
-	// A message that only awaits a read may use the reserved half, so that waiting successors stop no early delivery.
-	if !isDeliverable && !inbox.HasBufferRoom(added.HasToken() || awaitsLookup) {
+	// A message that awaits only a read or verdictTimeout may use the reserved half, so that a full buffer stops no early delivery.
+	if !isDeliverable && !inbox.HasBufferRoom(added.HasToken() || isDeliverableSoon) {
 		inbox.pool.refusedAt.Set(key, inbox.now.Local)
 		inbox.Counters.Increment(counter.MessageRejected)
 		return ResultRefused
 	}
 	entry := inbox.newEntry(added, entryPooled)
-	if early, exists := inbox.earlyKeys.take(key.Short); exists {
+	if isDelivered {
+		inbox.earlyKeys.take(key.Short)
 		entry.position, entry.isDelivered = early.Position, true // The log may lack this version's token or hour.
 	} else if isDeliverable {
 		inbox.deliver(entry)

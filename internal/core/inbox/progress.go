@@ -28,7 +28,7 @@ type persistence struct {
 func (inbox *Inbox) restoreProgress(stored *Progress) {
 	inbox.done, inbox.gaps, inbox.retention = slices.Clone(stored.Done), slices.Clone(stored.Gaps), slices.Clone(stored.RetentionMarks)
 	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated.clone()
-	inbox.openGaps = slices.Clone(stored.OpenGaps)
+	inbox.openGaps, inbox.earlyKeys.evicted = slices.Clone(stored.OpenGaps), slices.Clone(stored.EvictedKeys)
 	inbox.skips.mayHaveSkips, inbox.skips.end, inbox.void = stored.MayHaveSkips, stored.SkipEnd, stored.Void.clone()
 	logEnd := inbox.Log.End()
 	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}
@@ -122,5 +122,6 @@ func (inbox *Inbox) saveProgress(isUrgent bool) {
 		Done: slices.Clone(inbox.done), Gaps: slices.Clone(inbox.gaps), CompleteUntil: inbox.completeUntil, BarHour: inbox.barHour,
 		OpenGaps: slices.Clone(inbox.openGaps), EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention),
 		Migrated: inbox.migrated.clone(), MayHaveSkips: inbox.skips.mayHaveSkips, SkipEnd: inbox.skips.end, Void: inbox.void.clone(),
+		EvictedKeys: slices.Clone(inbox.earlyKeys.evicted),
 	}, isUrgent)
 }

@@ -61,8 +61,9 @@ func (inbox *Inbox) GetHeldRanges() (held [2]chain.Range) {
 	if inbox.isRelay() {
 		kept.First = max(head.Floor, min(inbox.skips.end, kept.First)) // It may have had a budget.
 	}
+	kept.First = max(kept.First, inbox.getFirstRetained()) // It has not always been a relay.
 	held[0] = inbox.done.FindRun(kept.First).Intersect(kept)
-	if newest := inbox.done.FindRun(head.ReplicatedEnd).Intersect(kept); newest != held[0] {
+	if newest := inbox.done.FindRun(max(kept.First, head.ReplicatedEnd)).Intersect(kept); newest != held[0] {
 		held[1] = newest
 	}
 	return held

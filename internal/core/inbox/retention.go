@@ -71,6 +71,7 @@ func (inbox *Inbox) applyRetention(pooledFrom Position) {
 	} else if unoffered := inbox.findUnoffered(); !unoffered.IsEmpty() {
 		keptFrom = min(keptFrom, Position(unoffered.First))
 	}
+	inbox.keptFrom = keptFrom
 	inbox.Log.SetRetention(head.Time, keptFrom)
 	// After a restart, the checkpoints match the log's tail to the positions that the stored Progress lacks.
 	firstNeeded := min(head.Floor, inbox.Log.StoredProgress().Done.FindMissing(0).First)
@@ -84,9 +85,9 @@ func (inbox *Inbox) applyRetention(pooledFrom Position) {
 // forgetUnlistedHours drops the keys of the hours that no version of a message can have which is listed from first on,
 // now or later. The keys tell the node what it has delivered, and are a relay's only way to find what it must serve.
 func (inbox *Inbox) forgetUnlistedHours(first chain.Position) {
-	head, span := inbox.Chain.Head(), inbox.GetRenewalSpan()
+	head := inbox.Chain.Head()
 	firstHour := head.FirstOpenHour
-	if firstHour <= inbox.persistence.forgottenHour+span {
+	if inbox.getFirstVersionHour(firstHour) <= inbox.persistence.forgottenHour {
 		return
 	}
 	if first < head.Listed.End {
@@ -100,7 +101,7 @@ func (inbox *Inbox) forgetUnlistedHours(first chain.Position) {
 			firstHour = min(firstHour, checkpoint.Listings[index].Hour)
 		}
 	}
-	if hour := max(firstHour, span) - span; hour > inbox.persistence.forgottenHour {
+	if hour := inbox.getFirstVersionHour(firstHour); hour > inbox.persistence.forgottenHour {
 		inbox.persistence.forgottenHour = hour
 		inbox.Log.ForgetHoursBefore(hour)
 		inbox.forgetMigratedGapsBefore(hour)

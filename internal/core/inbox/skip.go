@@ -160,7 +160,7 @@ func (inbox *Inbox) skipSlots() {
 			inbox.advanceChannel(s) // The others wait for the next Tick, so that they split no run of skips.
 		}
 		isOverdue := s.priority != PriorityHistory && s.selectedAt == 0 && inbox.now.Local.Sub(s.openedAt) >= selectionTimeout
-		if s.state == slotMissing && (s.position < head.Floor || isOverdue && s.position < head.ReplicatedEnd) && inbox.isNextInChannel(s) {
+		if s.state == slotMissing && !s.needsReplica && (s.position < head.Floor || isOverdue && s.position < head.ReplicatedEnd) && inbox.isNextInChannel(s) {
 			logged := inbox.Log.End()
 			inbox.Log.AppendGap(NewSkip(s.listing.Hour, s.listing.ID), inbox.getAppendTime())
 			inbox.Counters.Increment(counter.MessageSkipped)

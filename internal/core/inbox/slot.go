@@ -37,6 +37,8 @@ type slot struct {
 	openedAt, selectedAt clock.Local
 	state                slotState
 	priority             Priority
+	// needsReplica: the message has been delivered, but this relay cannot serve it.
+	needsReplica bool
 }
 
 func (s *slot) getPredecessor() (chain.Position, bool) {
@@ -81,14 +83,22 @@ func (inbox *Inbox) openPositions(checkpoint *chain.Checkpoint, span chain.Range
 		if entry != nil {
 			inbox.removePooled(entry, entryListed)
 		}
-		switch early, hasEarlyKey := inbox.earlyKeys.take(short); {
-		case inbox.done.Contains(position) || inbox.slots.byPosition[position] != nil:
-		case hasEarlyKey:
-			inbox.advanceChannel(inbox.markDone(position, early.Position))
-		case entry != nil && entry.isDelivered:
-			entry.body = nil
-			inbox.advanceChannel(inbox.markDone(position, entry.position))
-		case entry != nil || inbox.slots.queues[priority].count < maxCount:
+		early, hasEarlyKey := inbox.earlyKeys.take(short)
+		if entry != nil && entry.isDelivered {
+			early, hasEarlyKey = EarlyKey{Fingerprint: entry.Fingerprint, Position: entry.position}, true
+		}
+		if inbox.done.Contains(position) {
+			continue
+		}
+		hasSlot := inbox.slots.byPosition[position] != nil
+		if hasEarlyKey {
+			if !hasSlot && inbox.matchDelivered(position, listing, early.Position, entry) {
+				continue
+			}
+			inbox.earlyKeys.add(short, early) // It stays until its slot is done.
+			entry = nil
+		}
+		if !hasSlot && (entry != nil || inbox.slots.queues[priority].count < maxCount) {
 			inbox.openSlot(&slot{position: position, listing: *listing, openedAt: inbox.now.Local, priority: priority}, entry)
 		}
 	}
@@ -109,7 +119,7 @@ func (inbox *Inbox) openSlot(opened *slot, entry *Entry) {
 	if entry == nil {
 		return
 	}
-	if inbox.canFill(opened) && entry.body.ID() == opened.listing.ID {
+	if inbox.canFill(opened) && inbox.isVersionOf(&opened.listing, entry.body) {
 		inbox.holdBody(opened, entry)
 	} else {
 		entry.body, entry.state = nil, entryDropped
@@ -132,7 +142,7 @@ func (inbox *Inbox) fillSlot(s *slot, body *message.Message) Result {
 	if s.state == slotHeld {
 		return ResultDuplicate
 	}
-	if !inbox.canFill(s) || body.ID() != s.listing.ID {
+	if !inbox.canFill(s) || !inbox.isVersionOf(&s.listing, body) {
 		return ResultRefused
 	}
 	entry := inbox.newEntry(body, entryListed)
@@ -197,6 +207,9 @@ func (inbox *Inbox) advanceChannel(s *slot) {
 		if !isDone {
 			return
 		}
+		if early, exists := inbox.earlyKeys.take(inbox.getShortID(s.listing.ID)); exists {
+			inbox.markListed(s.position, early.Position)
+		}
 		inbox.closeSlot(s)
 		s = inbox.markDone(s.position, logged)
 	}
@@ -205,18 +218,15 @@ func (inbox *Inbox) advanceChannel(s *slot) {
 // advanceSlot returns where the log has the slot's message, if it has by now, or whether the slot must be retried.
 func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting bool) {
 	if s.state == slotUnchecked {
-		// The log's keys cover what the early keys do not: an earlier release's entries, and overflow.
-		found, err := inbox.FindLogged(s.listing.Fingerprint(), s.listing.Form)
+		found, err := inbox.checkSlot(s)
 		if err == nil {
 			s.state = slotMissing
 		}
-		if found.IsSkipped {
-			inbox.skips.end = max(inbox.skips.end, s.position+1)
-		}
-		if found.IsLogged {
-			inbox.migrated.Offered.Add(inbox.getEntryRange(found.Position))
-		}
 		return found.Position, found.IsLogged, err != nil
+	}
+	if s.state == slotHeld && s.needsReplica {
+		inbox.appendReplica(s.entry)
+		return s.entry.position, true, false
 	}
 	if s.state != slotHeld || inbox.awaitsPredecessor(s) {
 		return 0, false, false
@@ -230,6 +240,25 @@ func (inbox *Inbox) advanceSlot(s *slot) (logged Position, isDone, isWaiting boo
 	inbox.markHistory(s)
 	inbox.deliver(s.entry)
 	return s.entry.position, true, false
+}
+
+// checkSlot returns the log entry that makes a slot done, if there is one, and otherwise sets needsReplica if the message has been
+// delivered. The log's keys cover what the early keys do not: an earlier release's entries, and evicted keys.
+func (inbox *Inbox) checkSlot(s *slot) (LoggedVersion, error) {
+	found, err := inbox.FindLogged(s.listing.Fingerprint(), s.listing.Form)
+	if err != nil || !found.IsLogged && !inbox.earlyKeys.contains(inbox.getShortID(s.listing.ID)) {
+		return found, err
+	}
+	if found.IsLogged {
+		inbox.migrated.Offered.Add(inbox.getEntryRange(found.Position))
+	}
+	if found.IsSkipped {
+		inbox.skips.end = max(inbox.skips.end, s.position+1)
+	} else if !found.IsLogged || inbox.mustServe(s.position) {
+		found, err = inbox.retainVersion(&s.listing)
+		s.needsReplica = !found.IsLogged
+	}
+	return found, err
 }
 
 // skipAbsentPredecessor reports whether the slot's message can follow what the log has of its channel, after a channel gap if it needs one.

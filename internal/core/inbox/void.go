@@ -88,6 +88,7 @@ func (set *matchSet) hasOtherListing(position chain.Position, logged Position) b
 // markListed records that position lists the message at a log position.
 func (inbox *Inbox) markListed(position chain.Position, logged Position) {
 	inbox.void.Unlisted.Remove(getLogRange(logged, logged+1))
+	inbox.earlyKeys.removeEvicted(logged)
 	if unverified := inbox.Chain.GetUnverified(); unverified.End == 0 {
 		inbox.newMatches = matchSet{}
 	} else if position >= unverified.First {

@@ -69,6 +69,17 @@ func TestFullBufferDelaysNoFirstMessageThatAwaitsARead(t *testing.T) {
 	d.assertLog(messages[0])
 }
 
+func TestFullBufferStopsNoFirstMessageAtADeskWithAGap(t *testing.T) {
+	d := newDesk(t)
+	d.listBelowFloor(d.newChannel().Sign(hour, "missed"))
+	d.run(time.Minute)
+	d.fillBuffer()
+	single := d.newChannel().Sign(hour, "below the bar")
+	d.add(single)
+	d.run(12 * time.Second)
+	d.assertLog(nil, single)
+}
+
 func TestSequenceIsDeliveredOnceIfANewEpochListsTheOtherBranch(t *testing.T) {
 	d := newDesk(t)
 	channel := d.newChannel()

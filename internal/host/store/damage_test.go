@@ -168,7 +168,7 @@ func TestOpenRefusesInvalidManifest(t *testing.T) {
 	path := filepath.Join(testDirectory, logDirectoryName, manifestName)
 	flipByte := func(offset int) func(*memoryFileSystem) {
 		return func(files *memoryFileSystem) {
-			files.modifyFile(path, func(data []byte) []byte { data[offset] ^= 2; return data })
+			files.modifyFile(path, func(data []byte) []byte { data[offset] ^= 4; return data })
 		}
 	}
 	for name, test := range map[string]struct {

@@ -15,8 +15,11 @@ import (
 // getFormatVersion returns the version in which this build writes the files with magic.
 // It reads all earlier versions too.
 func getFormatVersion(magic string) uint32 {
-	if magic == keyFileMagic || magic == manifestMagic {
+	if magic == keyFileMagic {
 		return 2
+	}
+	if magic == manifestMagic {
+		return 3
 	}
 	if magic == outboxMagic {
 		return 6

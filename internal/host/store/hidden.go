@@ -123,7 +123,7 @@ func (log *diskLog) recordHiddenPositions(end inbox.Position) {
 		var entries []logEntry
 		entries, err = log.readEntries(position, int(count))
 		for _, entry := range entries {
-			if entry.message != nil && payloads.IsHidden(entry.message.Payload()) {
+			if entry.isReplica || entry.message != nil && payloads.IsHidden(entry.message.Payload()) {
 				hidden.addPosition(position)
 			}
 			position++

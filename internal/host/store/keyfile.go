@@ -24,6 +24,9 @@ const (
 	keyBlockSize = 8192
 	keyEntrySize = 16
 	keysPerBlock = (keyBlockSize - checksumSize) / keyEntrySize
+
+	// Beyond maxOpenHourCount hours with keys, each read opens its file. A long outage of the directories closes no hour.
+	maxOpenHourCount = 128
 )
 
 // keyFileInfo describes an immutable file of one hour's keys in ascending order.
@@ -66,6 +69,10 @@ type keyEntry struct {
 
 func compareKeyEntries(a, b keyEntry) int { return cmp.Compare(a.short, b.short) }
 
+func (entry keyEntry) precedes(other keyEntry) bool {
+	return entry.short < other.short || entry.short == other.short && entry.position > other.position
+}
+
 // keyBlock is the verified keys of one block.
 type keyBlock []byte
 
@@ -81,7 +88,7 @@ type keyFile struct {
 	keyFileInfo
 	files fileSystem
 	path  string
-	// file is nil if the file could not be opened.
+	// file is nil if the file could not be opened, or maxOpenHourCount was reached.
 	file file
 	// restored is the block that the parity has restored, if any.
 	restored atomic.Pointer[restoredBlock]
@@ -115,7 +122,19 @@ func (log *diskLog) openKeyFile(info keyFileInfo) (*keyFile, error) {
 		opened.close()
 		return nil, err
 	}
+	log.limitDescriptors(opened)
 	return opened, nil
+}
+
+// limitDescriptors closes a file that no lookup can use yet, if too many are open.
+func (log *diskLog) limitDescriptors(opened *keyFile) {
+	log.mutex.Lock()
+	hourCount := len(log.keyFiles)
+	log.mutex.Unlock()
+	if hourCount >= maxOpenHourCount {
+		opened.close()
+		opened.file = nil
+	}
 }
 
 func (opened *keyFile) loadFences() error {
@@ -265,7 +284,7 @@ func (opened *keyFile) newSource() keySource {
 // isIntact reports whether no read of the file has had to skip a block.
 func (opened *keyFile) isIntact() bool { return !opened.isDamaged.Load() && !opened.hasBadPage.Load() }
 
-// mergeKeySources calls emit for each distinct key in ascending order.
+// mergeKeySources calls emit for each distinct key in ascending order, with its highest position.
 func mergeKeySources(sources []keySource, emit func(keyEntry)) (err error) {
 	batches := make([][]keyEntry, len(sources))
 	for i, source := range sources {
@@ -277,7 +296,7 @@ func mergeKeySources(sources []keySource, emit func(keyEntry)) (err error) {
 	for isFirst := true; ; isFirst = false {
 		least := -1
 		for i, batch := range batches {
-			if len(batch) > 0 && (least < 0 || batch[0].short < batches[least][0].short) {
+			if len(batch) > 0 && (least < 0 || batch[0].precedes(batches[least][0])) {
 				least = i
 			}
 		}
@@ -338,5 +357,6 @@ func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFil
 		created.close()
 		return nil, errors.Join(err, log.files.remove(path))
 	}
+	log.limitDescriptors(created)
 	return created, nil
 }

@@ -41,11 +41,16 @@ func (log *diskLog) searchKeyFiles(key message.Key) (lookup, error) {
 	found, candidates := log.findRecentKey(key)
 	var firstErr error
 	for _, candidate := range slices.Backward(candidates) {
-		result, err := log.searchKeyFile(candidate, key.Short)
-		if result.isLogged {
-			return result, nil
+		if found.isLogged && candidate.End <= found.position {
+			continue // Only a replica has an earlier entry's key.
 		}
-		firstErr = cmp.Or(firstErr, err)
+		result, err := log.searchKeyFile(candidate, key.Short)
+		if firstErr = cmp.Or(firstErr, err); result.isLogged && result.position >= found.position {
+			found = result
+		}
+	}
+	if found.isLogged {
+		return found, nil
 	}
 	return found, firstErr
 }
@@ -85,7 +90,8 @@ func (log *diskLog) rebuildKeys(damaged *keyFile) ([]keyEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(entries, compareKeyEntries)
+	slices.Reverse(entries) // A replica precedes the entry whose key it has.
+	slices.SortStableFunc(entries, compareKeyEntries)
 	if hasLostEntry || damaged.First < log.Start() {
 		log.markKeysLost(damaged.Hour)
 		log.options.Logger.Warn("a key file is damaged or unreadable; messages up to its hour are delivered only once a checkpoint lists them", "file", damaged.getName())

@@ -134,6 +134,10 @@ func (log *diskLog) AppendMessage(appended *message.Message, appendTime clock.Ne
 	log.appendEntry(logEntry{message: appended, appendTime: appendTime})
 }
 
+func (log *diskLog) AppendReplica(appended *message.Message, appendTime clock.Network) {
+	log.appendEntry(logEntry{message: appended, appendTime: appendTime, isReplica: true})
+}
+
 func (log *diskLog) AppendGap(gap inbox.Gap, appendTime clock.Network) {
 	log.appendEntry(logEntry{gap: &gap, appendTime: appendTime})
 }

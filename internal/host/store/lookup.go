@@ -34,7 +34,7 @@ func (log *diskLog) readEntryWithID(position inbox.Position, id message.ID) (ent
 	if err != nil && !errors.Is(err, errRemoved) {
 		return Entry{}, false, fmt.Errorf("read the inbox: %w", err)
 	}
-	if len(read) == 0 || read[0].message == nil || read[0].message.ID() != id {
+	if len(read) == 0 || read[0].getKind() != kindMessage || read[0].message.ID() != id {
 		return Entry{}, false, nil
 	}
 	return log.convertEntry(position, read[0]), true, nil

@@ -71,7 +71,7 @@ func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
 	} else {
 		root = manifest{
 			decodeValue[manifestHeader](input), decodeList[epoch](input), decodeList[segment](input),
-			decodeList[keyFileInfo](input), decodeList[chain.Range](input), decodeProgress(input),
+			decodeList[keyFileInfo](input), decodeList[chain.Range](input), decodeProgress(input, readFileVersion(data)),
 		}
 	}
 	if err := input.finish(); err != nil {

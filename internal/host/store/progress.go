@@ -72,7 +72,7 @@ func (log *diskLog) extendProgress() error {
 	extended := *previous
 	extended.LogEnd, extended.EarlyKeys = end, slices.Clone(previous.EarlyKeys)
 	err := log.visitSummaries(previous.LogEnd, end, func(position inbox.Position, entry indexEntry) {
-		if entry.kind == kindMessage {
+		if entry.kind == kindMessage || entry.kind == kindReplica {
 			extended.EarlyKeys = append(extended.EarlyKeys, inbox.EarlyKey{Fingerprint: entry.fingerprint, Position: position, IsPooled: true})
 		}
 	})
@@ -130,7 +130,7 @@ func (log *diskLog) stageProgress() error {
 func estimateProgressSize(progress *inbox.Progress) int {
 	size := binary.Size(progress.Done) + binary.Size(progress.Gaps) + binary.Size(progress.EarlyKeys) +
 		binary.Size(progress.RetentionMarks) + binary.Size(progress.OpenGaps) + binary.Size(progress.Migrated.ChannelGaps) + binary.Size(progress.Migrated.Offered)
-	size += binary.Size(progress.Void.Unlisted) + len(progress.Epoch.Bytes()) + len(progress.Void.Own.Epoch.Bytes()) + len(progress.Void.Loss.Epoch.Bytes())
+	size += binary.Size(progress.EvictedKeys) + binary.Size(progress.Void.Unlisted) + len(progress.Epoch.Bytes()) + len(progress.Void.Own.Epoch.Bytes()) + len(progress.Void.Loss.Epoch.Bytes())
 	if progress.Head != nil {
 		size += len(progress.Head.Bytes())
 	}

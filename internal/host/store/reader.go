@@ -85,7 +85,9 @@ func (store *Store) ReadEntries(after string, limit int) (entries []Entry, nextC
 		}
 		entries = slices.Grow(entries, len(read))
 		for _, stored := range read {
-			entries = append(entries, log.convertEntry(position, stored))
+			if !stored.isReplica {
+				entries = append(entries, log.convertEntry(position, stored))
+			}
 			position++
 		}
 	}
@@ -105,7 +107,7 @@ func (log *diskLog) convertEntry(position inbox.Position, stored logEntry) Entry
 	return entry
 }
 
-// WaitForEntries blocks until ReadEntries(after, 1) would return an entry. It
+// WaitForEntries blocks until ReadEntries(after, 1) would return an entry, or pass a replica. It
 // returns an error for a cursor that ReadEntries rejects, ctx's error, or ErrClosed.
 func (store *Store) WaitForEntries(ctx context.Context, after string) error {
 	log := store.log

@@ -19,6 +19,8 @@ const (
 	kindGap
 	// kindLost marks, in an index, a synced entry of which nothing could be read.
 	kindLost
+	// kindReplica is a message that readers never get (inbox.Log.AppendReplica).
+	kindReplica
 )
 
 const (
@@ -33,10 +35,13 @@ type logEntry struct {
 	message    *message.Message
 	gap        *inbox.Gap
 	appendTime clock.Network
+	isReplica  bool
 }
 
 func (entry logEntry) getKind() entryKind {
 	switch {
+	case entry.isReplica:
+		return kindReplica
 	case entry.message != nil:
 		return kindMessage
 	case entry.gap != nil:
@@ -112,7 +117,7 @@ func verifyRecord(data []byte, seed uint32) (size int) {
 	}
 	kind := entryKind(data[0])
 	size = recordHeaderSize + int(byteOrder.Uint16(data[1:])) + checksumSize
-	if (kind != kindMessage && kind != kindGap) || size > min(len(data), maxRecordSize) {
+	if (kind != kindMessage && kind != kindGap && kind != kindReplica) || size > min(len(data), maxRecordSize) {
 		return 0
 	}
 	if _, isValid := verifyChecksum(data[:size], seed); !isValid {
@@ -146,7 +151,7 @@ func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded rec
 	decoded.appendTime = clock.Network(byteOrder.Uint64(content[19:]))
 	body := content[recordHeaderSize:]
 	var err error
-	if kind == kindMessage {
+	if decoded.isReplica = kind == kindReplica; kind != kindGap {
 		decoded.message, err = message.ParseTrusted(network, body)
 	} else if len(body) == binary.Size(storedGap{}) {
 		var gap storedGap
@@ -191,7 +196,7 @@ func (entry indexEntry) appendTo(output []byte, seed uint32) []byte {
 // decodeIndexEntry returns an entry of kindUnknown if data is not valid.
 func decodeIndexEntry(data *[indexEntrySize]byte, seed uint32) indexEntry {
 	kind := entryKind(data[0])
-	if _, isValid := verifyChecksum(data[:], seed); !isValid || kind == kindUnknown || kind > kindLost {
+	if _, isValid := verifyChecksum(data[:], seed); !isValid || kind == kindUnknown || kind > kindReplica {
 		return indexEntry{}
 	}
 	return indexEntry{

@@ -35,7 +35,7 @@ func (store *Store) ScanMessages(
 	}
 	if located := store.log.locateSpan(first, int(min(end-first, math.MaxInt32))); located.tail != nil {
 		for index, entry := range slices.Backward(located.tail) {
-			if position := first + inbox.Position(index); entry.message == nil || isSelected(entry.getTag(), entry.message.Payload()) {
+			if position := first + inbox.Position(index); entry.message == nil || !entry.isReplica && isSelected(entry.getTag(), entry.message.Payload()) {
 				visit(position, store.log.convertEntry(position, entry))
 			}
 		}

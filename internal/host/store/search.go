@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sort"
@@ -78,18 +80,31 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 			end, isVisiting = log.searchRecordBatch(first, &batch, search)
 			continue
 		}
-		entries, _, err := store.ReadEntries(log.formatCursor(first), int(end-first))
-		if err != nil {
-			return "", 0, err
+		entries, err := log.readAllEntries(first, end)
+		if errors.Is(err, errRemoved) {
+			continue // Retention ran during the read.
+		} else if err != nil {
+			return "", 0, fmt.Errorf("read the inbox: %w", err)
 		}
-		if first < log.Start() {
-			continue // Retention ran during the read, so entries may not end at end.
-		}
-		for index := len(entries) - 1; index >= 0 && isVisiting; index-- {
-			isVisiting, end = search.Visit(entries[index]), end-1
+		for ; end > first && isVisiting; end-- {
+			if stored := entries[end-1-first]; !stored.isReplica {
+				isVisiting = search.Visit(log.convertEntry(end-1, stored))
+			}
 		}
 	}
 	return "", 0, nil
+}
+
+// readAllEntries is readEntries for all synced positions in [first, end).
+func (log *diskLog) readAllEntries(first, end inbox.Position) (entries []logEntry, _ error) {
+	for first < end {
+		read, err := log.readEntries(first, int(end-first))
+		if err != nil {
+			return nil, err
+		}
+		entries, first = append(entries, read...), first+inbox.Position(len(read))
+	}
+	return entries, nil
 }
 
 // recordBatch holds consecutive encoded messages. Each read reuses its memory.

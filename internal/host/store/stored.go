@@ -27,6 +27,7 @@ type storedProgress struct {
 	MayHaveSkips   bool
 	SkipEnd        chain.Position
 	Void           inbox.Void
+	EvictedKeys    chain.RangeSet
 }
 
 type storedMigrated struct {
@@ -82,7 +83,7 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	output = appendValue(output, stored.SkipEnd)
 	void := storedVoid(stored.Void)
 	output = appendValue(appendValue(appendBranch(appendList(output, void.Unlisted), void.Own), void.CompleteEnd), void.LogEnd)
-	return appendValue(appendBranch(output, void.Loss), void.RecordedUntil)
+	return appendList(appendValue(appendBranch(output, void.Loss), void.RecordedUntil), stored.EvictedKeys)
 }
 
 func appendBranch(output []byte, branch chain.Branch) []byte {
@@ -93,8 +94,9 @@ func decodeBranch(input *decoder) chain.Branch {
 	return chain.Branch{Epoch: decodeOptional(input, chain.ParseTrustedEpoch), Head: decodeValue[chain.SignedHeader](input)}
 }
 
-func decodeProgress(input *decoder) *inbox.Progress {
-	return (*inbox.Progress)(&storedProgress{
+// decodeProgress takes the version of the manifest, which is at least 2.
+func decodeProgress(input *decoder, version uint32) *inbox.Progress {
+	progress := (*inbox.Progress)(&storedProgress{
 		decodeValue[inbox.Position](input), decodeOptional(input, chain.ParseTrustedEpoch), decodeOptional(input, chain.ParseCheckpoint),
 		decodeValue[chain.Range](input), decodeList[chain.Range](input), decodeList[chain.Range](input),
 		decodeValue[clock.Network](input), decodeValue[message.Hour](input),
@@ -108,7 +110,12 @@ func decodeProgress(input *decoder) *inbox.Progress {
 			decodeList[chain.Range](input), decodeBranch(input), decodeValue[chain.Position](input), decodeValue[inbox.Position](input),
 			decodeBranch(input), decodeValue[clock.Network](input),
 		}),
+		nil,
 	})
+	if version >= 3 {
+		progress.EvictedKeys = decodeList[chain.Range](input)
+	}
+	return progress
 }
 
 // decodeOptional parses a list of bytes, and returns nil for an empty one.

@@ -8,16 +8,17 @@ import (
 )
 
 // FindVersion continues after an error, so that the reads of all hours are queued together.
-func (log *diskLog) FindVersion(short message.ShortID, firstHour message.Hour) (inbox.LoggedVersion, error) {
-	var firstErr error
+func (log *diskLog) FindVersion(short message.ShortID, firstHour message.Hour) (found inbox.LoggedVersion, firstErr error) {
 	for _, hour := range log.listKeyHours(firstHour) {
 		position, isLogged, err := log.Find(message.Key{Hour: hour, Short: short})
-		if isLogged {
-			return inbox.LoggedVersion{IsLogged: true, Hour: hour, Position: position}, nil
+		if firstErr = cmp.Or(firstErr, err); !isLogged {
+			continue
 		}
-		firstErr = cmp.Or(firstErr, err)
+		if found = (inbox.LoggedVersion{IsLogged: true, Hour: hour, Position: position}); position >= log.Start() {
+			return found, nil
+		}
 	}
-	return inbox.LoggedVersion{}, firstErr
+	return found, firstErr
 }
 
 // listKeyHours returns the hours from firstHour on that have keys.

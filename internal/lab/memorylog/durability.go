@@ -1,6 +1,7 @@
 package memorylog
 
 import (
+	"slices"
 	"time"
 
 	"treecast/internal/core/inbox"
@@ -58,6 +59,7 @@ func (log *Log) RollBack(state State) {
 	log.progress, log.skippedCount, log.isSyncFailing = state.progress, 0, false
 	if losesEntries {
 		log.gaps = log.gaps[:log.countGapsBefore(state.end)]
+		log.replicas = slices.DeleteFunc(log.replicas, func(position inbox.Position) bool { return position >= state.end })
 		timeCount := log.countTimesBefore(state.end)
 		log.numbers, log.appendTimes, log.timePositions = log.numbers[:state.end], log.appendTimes[:timeCount], log.timePositions[:timeCount]
 		log.rebuildIndex()

@@ -57,7 +57,7 @@ func (log *Log) Find(key message.Key) (inbox.Position, bool, error) {
 }
 
 // FindVersion implements inbox.Log.
-func (log *Log) FindVersion(short message.ShortID, firstHour message.Hour) (inbox.LoggedVersion, error) {
+func (log *Log) FindVersion(short message.ShortID, firstHour message.Hour) (found inbox.LoggedVersion, _ error) {
 	index := &log.index
 	slotIndex, hashBits := index.splitHash(message.Key{Short: short})
 	for ; index.slots[slotIndex] != 0; slotIndex = index.getNextSlot(slotIndex) {
@@ -68,17 +68,17 @@ func (log *Log) FindVersion(short message.ShortID, firstHour message.Hour) (inbo
 			}
 			switch position, isLogged, err := log.Find(key); {
 			case err != nil:
-				return inbox.LoggedVersion{}, err
-			case isLogged:
-				return inbox.LoggedVersion{IsLogged: true, Hour: key.Hour, Position: position}, nil
+				return found, err
+			case isLogged && position >= found.Position:
+				found = inbox.LoggedVersion{IsLogged: true, Hour: key.Hour, Position: position}
 			}
 		}
 	}
-	return inbox.LoggedVersion{}, nil
+	return found, nil
 }
 
 // GetPosition is Find without injected errors.
-func (log *Log) GetPosition(key message.Key) (inbox.Position, bool) {
+func (log *Log) GetPosition(key message.Key) (newest inbox.Position, isLogged bool) {
 	if key.Hour < log.synced.forgottenHour {
 		return 0, false
 	}
@@ -87,11 +87,13 @@ func (log *Log) GetPosition(key message.Key) (inbox.Position, bool) {
 	for ; index.slots[slotIndex] != 0; slotIndex = index.getNextSlot(slotIndex) {
 		if slot := index.slots[slotIndex]; slot&^index.mask == hashBits {
 			if position := inbox.Position(slot&index.mask - 1); position >= log.current.keyLoss.end && log.getEntry(position).fingerprint.Key(log.salt) == key {
-				return position, true
+				if newest, isLogged = max(newest, position), true; len(log.replicas) == 0 {
+					break
+				}
 			}
 		}
 	}
-	return 0, false
+	return newest, isLogged
 }
 
 // rebuildIndex indexes all entries in a table that has capacity for more.

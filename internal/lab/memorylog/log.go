@@ -41,6 +41,8 @@ type Log struct {
 	current State
 	synced  State
 	gaps    []positionedGap // ascending by position
+	// replicas has the positions of AppendReplica, in ascending order.
+	replicas []inbox.Position
 
 	retentionTime clock.Network
 	keptFrom      inbox.Position
@@ -79,6 +81,12 @@ func (log *Log) AppendMessage(appended *message.Message, appendTime clock.Networ
 	position := log.End()
 	log.appendEntry(log.catalog.addMessage(appended), appendTime)
 	log.index.insert(appended.Fingerprint().Key(log.salt), position)
+}
+
+// AppendReplica implements inbox.Log.
+func (log *Log) AppendReplica(appended *message.Message, appendTime clock.Network) {
+	log.replicas = append(log.replicas, log.End())
+	log.AppendMessage(appended, appendTime)
 }
 
 // AppendGap implements inbox.Log.
@@ -124,11 +132,18 @@ func (log *Log) ReadMessage(position inbox.Position) (*message.Message, error) {
 	if position < log.SyncedEnd() && log.isReadFailing() {
 		return nil, ErrInjected
 	}
-	return log.GetMessage(position), nil
+	return log.getBody(position), nil
 }
 
-// GetMessage is ReadMessage without injected errors.
+// GetMessage is ReadMessage as a reader of the node's API sees it: without injected errors, and nil for a replica.
 func (log *Log) GetMessage(position inbox.Position) *message.Message {
+	if _, isReplica := slices.BinarySearch(log.replicas, position); isReplica {
+		return nil
+	}
+	return log.getBody(position)
+}
+
+func (log *Log) getBody(position inbox.Position) *message.Message {
 	if position < log.Start() || position >= log.End() {
 		return nil
 	}
@@ -160,7 +175,7 @@ func (log *Log) ReadFingerprints(first inbox.Position, fingerprints []message.Fi
 	count := min(len(fingerprints), int(log.End()-min(first, log.End())))
 	for offset := range count {
 		fingerprints[offset] = message.Fingerprint{}
-		if position := first + inbox.Position(offset); log.GetMessage(position) != nil {
+		if position := first + inbox.Position(offset); log.getBody(position) != nil {
 			fingerprints[offset] = log.getEntry(position).fingerprint
 		}
 	}
