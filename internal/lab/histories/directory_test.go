@@ -45,7 +45,7 @@ func TestDirectoriesInAMinorityReplicateNothingAndHalt(t *testing.T) {
 	}
 }
 
-func TestOutageOfAllDirectoriesOnlyDelaysAcceptance(t *testing.T) {
+func TestOutageOfAllDirectoriesOnlyDelaysAcceptanceAndSuccessors(t *testing.T) {
 	h := newHistory(t, `
 		parameters = {fanout = [2], max_broadcast_rate = 10}
 		retention = {max_age_s = 10}
@@ -54,9 +54,16 @@ func TestOutageOfAllDirectoriesOnlyDelaysAcceptance(t *testing.T) {
 	mode := h.trackTokenMode(10)
 	var deliveredCount int
 	h.addStep(110, func() { deliveredCount = int(h.members[10].config.Log.End()) })
-	if report := h.simulate(); report.Gaps > 0 || report.Accepted != report.Submitted || deliveredCount < report.Accepted-1 || *mode != chain.TokensOff {
-		t.Errorf("the token mode was %d, and a desk delivered %d messages meanwhile; expected 0, all but the crashed sender's, no gap and all accepted:\n%s",
-			*mode, deliveredCount, report.FormatSummary())
+	firstCount, isStarted := 0, map[int]bool{}
+	for _, planned := range h.plan.Submissions {
+		if !isStarted[planned.Channel] {
+			firstCount++
+		}
+		isStarted[planned.Channel] = planned.Channel != scenario.None
+	}
+	if report := h.simulate(); report.Gaps > 0 || report.Accepted != report.Submitted || deliveredCount < firstCount-1 || deliveredCount > firstCount || *mode != chain.TokensOff {
+		t.Errorf("the token mode was %d, and a desk delivered %d of %d first messages meanwhile; expected 0, all but the crashed sender's, no gap and all accepted:\n%s",
+			*mode, deliveredCount, firstCount, report.FormatSummary())
 	}
 }
 
