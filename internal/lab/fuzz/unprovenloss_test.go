@@ -1,17 +1,14 @@
 package fuzz
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 )
 
 // Only some seeds of these schedules leave few enough holders of a broadcast.
 func TestLossOfLogsKeepsThePromisesWithEachSeed(t *testing.T) {
 	const seedCount = 16
-	seedLine := regexp.MustCompile(`(?m)^seed = \d+$`)
 	for _, name := range []string{"too-few-holders-to-prove-a-loss", "too-few-holders-to-prove-a-loss-later", "mixed-claims-extend-gap"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -20,7 +17,7 @@ func TestLossOfLogsKeepsThePromisesWithEachSeed(t *testing.T) {
 				t.Fatalf("found no schedule with a seed (error: %v)", err)
 			}
 			for seed := 1; seed <= seedCount; seed++ {
-				report, err := Check(t.Context(), seedLine.ReplaceAllString(string(document), fmt.Sprintf("seed = %d", seed)))
+				report, err := checkWithSeed(t.Context(), string(document), seed)
 				if err != nil {
 					t.Fatal(err)
 				}
