@@ -7,7 +7,6 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
-	"treecast/internal/lab/scenario"
 )
 
 // gapSuffix is a time gap of one log, with the deliveries up to the next one.
@@ -24,7 +23,7 @@ type versionDelivery struct {
 
 // RecordDeliveredHour follows RecordDelivery with the signed hour of the delivered version.
 func (recorder *Recorder) RecordDeliveredHour(at time.Duration, delivered *Message, hour message.Hour) {
-	if count := len(recorder.gapSuffixes); count > 0 && recorder.isHonest && delivered.Number != scenario.None {
+	if count := len(recorder.gapSuffixes); count > 0 && recorder.isHonest && delivered.Number >= 0 {
 		suffix := &recorder.gapSuffixes[count-1]
 		suffix.deliveries = append(suffix.deliveries, versionDelivery{at, int32(delivered.Number), hour})
 	}
@@ -44,7 +43,7 @@ func (checker *Checker) checkBars(report *Report, placements []placement) {
 				placed := placements[delivery.number]
 				isInGap := placed.isListed && givenUp.Contains(placed.position) && recorder.gaps.Contains(placed.position)
 				isOverdue := delivery.at >= checker.broadcasts[delivery.number].submittedAt+verdictTimeout
-				if delivery.hour < header.BarHour && (delivery.at < placed.listedAt || isInGap) && (!isOverdue || checker.hasCheckpoints(recorder, delivery.at)) {
+				if !placed.isAmbiguous && delivery.hour < header.BarHour && (delivery.at < placed.listedAt || isInGap) && (!isOverdue || checker.hasCheckpoints(recorder, delivery.at)) {
 					found.add(1, "peer %d, broadcast %d", peer, delivery.number)
 				}
 			}

@@ -77,20 +77,6 @@ func (checker *Checker) isErased(number int) bool {
 	return hasMissedRestore && !tally.IsBelowBound()
 }
 
-// hasLostTooManyLogs reports whether the adversarial peers and those that restarted with an
-// empty or old disk reach the fault bound.
-func (checker *Checker) hasLostTooManyLogs() bool {
-	tally, hasAnyReset := checker.plan.NewFaultTally(), false
-	for peer := range roster.Index(len(checker.recorders)) {
-		recorder := &checker.recorders[peer]
-		hasAnyReset = hasAnyReset || len(recorder.logResets) > 0
-		if len(recorder.logResets) > 0 || !recorder.isHonest {
-			tally.Add(peer, 1)
-		}
-	}
-	return hasAnyReset && !tally.IsBelowBound()
-}
-
 // hasHolder reports whether a peer that has a broadcast was present for
 // DeliveryDeadline at some time after lostAt, before retention by age removed it.
 func (checker *Checker) hasHolder(number int, lostAt time.Duration) bool {
@@ -120,7 +106,7 @@ func (checker *Checker) checkMinorityAcceptance(report *Report) {
 			return checker.getSender(number).isCutOffThroughout(span) && checker.isMinorityCutOff(span)
 		}
 		// A sender that was stopped or had a failing disk may report what the chain had decided before the cut.
-		if checker.chain.isForked && slices.ContainsFunc(checker.getSender(number).hindrances, interval{record.submittedAt, record.acceptedAt}.overlaps) {
+		if len(checker.chain.forks) > 0 && slices.ContainsFunc(checker.getSender(number).hindrances, interval{record.submittedAt, record.acceptedAt}.overlaps) {
 			continue
 		}
 		if isInMinority(record.acceptedAt-record.reportDelay) && (record.effectiveAt == 0 || isInMinority(record.effectiveAt)) && !checker.followsLateCheckpoint(number) {

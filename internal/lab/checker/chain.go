@@ -17,8 +17,8 @@ type chainRecord struct {
 	// checkpoints are valid under their own epoch.
 	checkpoints []signedCheckpoint
 	isRecorded  map[chain.Hash]bool
-	// isForked: more faulty directories than a quorum tolerates have made positions ambiguous.
-	isForked bool
+	// forks has the first checkpoint of each epoch from which more faulty directories than a quorum tolerates have made positions ambiguous.
+	forks []signedCheckpoint
 	// These are the violations of invariants 2, 9 and 11, which are found during the run.
 	unsynced, repeated, oversized finding
 }
@@ -108,15 +108,27 @@ func (record *chainRecord) sortCheckpoints() {
 	}
 }
 
-// checkHeaders checks invariant 1, and reports whether the chain has forked.
-func (checker *Checker) checkHeaders(report *Report) (isForked bool) {
+// isAmbiguous reports whether checkpoint is at or after a permitted fork of its own epoch.
+func (record *chainRecord) isAmbiguous(checkpoint signedCheckpoint) bool {
+	return slices.ContainsFunc(record.forks, func(fork signedCheckpoint) bool {
+		return fork.Epoch == checkpoint.Epoch && fork.Height <= checkpoint.Height
+	})
+}
+
+// checkHeaders checks invariant 1, and sets chain.forks.
+func (checker *Checker) checkHeaders(report *Report) {
+	checker.chain.forks = nil
 	sorted := checker.chain.checkpoints
 	forks, regressions := make([]finding, len(checker.chain.epochs)), make([]finding, len(checker.chain.epochs))
 	for index := 1; index < len(sorted); index++ {
 		switch earlier, later := sorted[index-1], sorted[index]; {
 		case earlier.Epoch != later.Epoch:
 		case earlier.Height == later.Height || earlier.Height+1 == later.Height && earlier.Hash() != later.Previous:
+			if forks[later.Epoch-1].count == 0 && checker.canFork(later.Epoch) {
+				checker.chain.forks = append(checker.chain.forks, earlier)
+			}
 			forks[later.Epoch-1].add(1, "height %d of epoch %d", earlier.Height, earlier.Epoch)
+		case checker.chain.isAmbiguous(later):
 		case later.Time < earlier.Time || later.Floor < earlier.Floor || later.ReplicatedHeight < earlier.ReplicatedHeight || later.Listed.First < earlier.Listed.End:
 			regressions[later.Epoch-1].add(1, "height %d of epoch %d", later.Height, later.Epoch)
 		}
@@ -124,13 +136,11 @@ func (checker *Checker) checkHeaders(report *Report) (isForked bool) {
 	for index, epoch := range checker.chain.epochs {
 		if forks[index].count > 0 && checker.canFork(epoch.ID()) {
 			report.addOmission(true, "all", "the chain has forked at %s, with more faulty directories than a quorum tolerates", forks[index].example)
-			isForked = true
-			continue
+		} else {
+			report.addViolation("I1", "heights with two valid checkpoints", forks[index])
 		}
-		report.addViolation("I1", "heights with two valid checkpoints", forks[index])
 		report.addViolation("I1", "checkpoints whose time, floor, replicated height or positions fall", regressions[index])
 	}
-	return isForked
 }
 
 // placement is where the chain has a submission.
@@ -141,6 +151,8 @@ type placement struct {
 	replicatedBy *chain.Checkpoint
 	// isListed: a listing is not void.
 	isListed bool
+	// isAmbiguous: it is listed or replicated in a branch of a permitted fork.
+	isAmbiguous bool
 	// position is that of the latest listing.
 	position chain.Position
 }
@@ -172,13 +184,17 @@ func (checker *Checker) checkListings(report *Report) listingIndex {
 	positions, successors := map[message.ID]epochPosition{}, map[chain.Position]chain.Position{}
 	var repeated, misplaced finding
 	for _, checkpoint := range checker.chain.checkpoints {
-		epoch := checker.chain.epochs[checkpoint.Epoch-1]
+		epoch, isAmbiguous := checker.chain.epochs[checkpoint.Epoch-1], checker.chain.isAmbiguous(checkpoint)
 		for position := checkpoint.Listed.First; position < checkpoint.Listed.End; position++ {
 			listing, isValid := checkpoint.GetListing(position), lastEpoch.Contains(&checkpoint.Header)
 			number, isHonest := checker.numbers[listing.ID]
 			if isHonest {
 				placed := &index.placements[number]
 				placed.listedAt, placed.isListed, placed.position = min(placed.listedAt, checkpoint.at), placed.isListed || isValid, position
+				placed.isAmbiguous = placed.isAmbiguous || isAmbiguous
+			}
+			if isAmbiguous {
+				continue
 			}
 			// An epoch that voids both listings later excuses neither. An index that was lost does, and P2 and P3 then check the desks.
 			if other, exists := positions[listing.ID]; exists && other.position != position && other.position >= epoch.getIndexStart() &&
@@ -236,6 +252,7 @@ func (checker *Checker) findReplications(placements []placement) {
 			isCovered := earlier.checkpoint.Listed.End <= checkpoint.ReplicatedEnd && checker.chain.epochs[checkpoint.Epoch-1].Contains(&earlier.checkpoint.Header)
 			if placed := &placements[earlier.number]; isCovered && checkpoint.at < placed.replicatedAt {
 				placed.replicatedAt, placed.replicatedBy = checkpoint.at, checkpoint.Checkpoint
+				placed.isAmbiguous = placed.isAmbiguous || checker.chain.isAmbiguous(checkpoint)
 			}
 			return isCovered && !isSuperseded
 		})

@@ -48,10 +48,13 @@ type Checker struct {
 	recorders  []Recorder
 	broadcasts []broadcast
 	chain      chainRecord
-	// resolveMutex guards broadcast.deliveredAs, tagIndexes and numbers.
+	// losses is set by BuildReport.
+	losses         losses
+	scriptedFaults []interval
+	// resolveMutex guards broadcast.deliveredAs, the tag indexes and numbers.
 	resolveMutex sync.Mutex
 	// tagIndexes numbers the tags of channels. A channel has several if its sender lost its key.
-	tagIndexes map[message.Tag]int
+	tagIndexes, colluderTagIndexes map[message.Tag]int
 	// numbers has the submissions that have a receipt.
 	numbers map[message.ID]int
 }
@@ -99,6 +102,8 @@ type broadcast struct {
 	refusal    Refusal
 	// isUnreachable: the submission is skipped because the driver got no connection to its sender.
 	isUnreachable bool
+	// isRenewed: a peer has delivered a renewed version. Only the simulator records it.
+	isRenewed bool
 	// isBudgetEnd is scenario.Plan.IsBudgetEnd.
 	isBudgetEnd bool
 	// storedAt is the time of the first receipt, and receipt its content.
@@ -107,6 +112,8 @@ type broadcast struct {
 	outcomeNetworkTime                clock.Network
 	// effectiveAt is when the chain made the broadcast accepted, if a fault of its sender or of the directories delayed the report, or 0.
 	effectiveAt time.Duration
+	// spreadAt is since when the receipt of the pending broadcast has said that it has spread, or 0.
+	spreadAt time.Duration
 	// rejectedAt is the time of a refusal or a failure.
 	rejectedAt time.Duration
 	// reportDelay is the time from the node's decision to acceptedAt, if the driver knows it.
@@ -139,10 +146,11 @@ func (record *broadcast) getAnswerTime() time.Duration {
 func New(plan *scenario.Plan) *Checker {
 	checker := &Checker{
 		plan: plan, recorders: make([]Recorder, len(plan.Peers)), broadcasts: make([]broadcast, len(plan.Submissions)),
-		tagIndexes: map[message.Tag]int{}, numbers: map[message.ID]int{}, chain: chainRecord{isRecorded: map[chain.Hash]bool{}},
+		tagIndexes: map[message.Tag]int{}, colluderTagIndexes: map[message.Tag]int{},
+		numbers: map[message.ID]int{}, chain: chainRecord{isRecorded: map[chain.Hash]bool{}},
 	}
 	for index, peer := range plan.Peers {
-		checker.recorders[index] = Recorder{plan: plan, isHonest: !peer.IsAdversary, hasBudget: peer.DownloadMbitPerSecond > 0}
+		checker.recorders[index] = Recorder{plan: plan, isHonest: !peer.IsAdversary, hasBudget: peer.DownloadMbitPerSecond > 0, removedUntil: -forever}
 		checker.recorders[index].BeginAbsence(-forever, AbsenceDown)
 	}
 	return checker
@@ -217,8 +225,8 @@ func (checker *Checker) RecordDeferral(number int, at time.Duration) {
 
 // Message is a delivered message in the form that a Recorder takes. It is immutable.
 type Message struct {
-	// Number is the submission whose payload the message carries, or scenario.None
-	// if its payload is corrupt.
+	// Number is the submission whose payload the message carries, scenario.None
+	// if its payload is corrupt, or ColluderNumber.
 	Number    int
 	plannedAt time.Duration
 	// tagIndex is from Checker.tagIndexes, or scenario.None for a one-shot broadcast.
@@ -230,6 +238,9 @@ type Message struct {
 // Resolve verifies the payload of a message that some peer delivers. It takes
 // microseconds, so a driver calls it once per distinct message and keeps the result.
 func (checker *Checker) Resolve(id message.ID, tag message.Tag, sequence uint32, payload []byte) *Message {
+	if scenario.IsColluderPayload(tag, payload) {
+		return checker.ResolveColluderMessage(tag, sequence)
+	}
 	number, isIntact := checker.plan.IdentifyPayload(payload)
 	if !isIntact {
 		return &Message{Number: scenario.None}

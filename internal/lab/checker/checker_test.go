@@ -139,13 +139,15 @@ func TestReusedSequenceOfAnAcceptedBroadcastBreaksP3(t *testing.T) {
 	}
 }
 
+type recordCase struct {
+	name string
+	// expected is the start of the only violation, or empty for none.
+	expected string
+	record   func(f *fixture)
+}
+
 func TestEachCheck(t *testing.T) {
-	for _, test := range []struct {
-		name string
-		// expected is the start of the only violation, or empty for none.
-		expected string
-		record   func(f *fixture)
-	}{
+	checkRecords(t, []recordCase{
 		{"correct run", "", func(f *fixture) { f.accept(0, 1, 2, 3); f.deliverToAll(0, 3, 1, 2) }},
 		{"exactly 99% at the deadline", "", func(f *fixture) { f.accept(0); f.deliver(0, 990, acceptTime+DeliveryDeadline, 0) }},
 		{"one peer below 99%", "P1 accepted broadcasts that never", func(f *fixture) { f.accept(0); f.deliver(0, 989, second, 0) }},
@@ -181,7 +183,7 @@ func TestEachCheck(t *testing.T) {
 		{"late just below the fault bound", "P1 accepted broadcasts that reached", func(f *fixture) {
 			f.accept(0)
 			f.setAbsent(349, AbsencePaused, 20*second, 21*second)
-			f.deliver(0, 1000, 60*second, 0)
+			f.deliver(0, 1000, 50*second, 0)
 		}},
 		{"slow at the fault bound", "", func(f *fixture) {
 			f.accept(0)
@@ -191,7 +193,8 @@ func TestEachCheck(t *testing.T) {
 		{"late although the excess extends the deadline", "P1 accepted broadcasts that reached", func(f *fixture) {
 			f.accept(0)
 			f.setAbsent(350, AbsencePaused, 20*second, 30*second)
-			f.deliver(0, 1000, 60*second+1, 0)
+			f.deliver(0, 350, 50*second, 0)
+			f.deliver(350, 1000, 60*second+1, 0)
 		}},
 		{"late despite a brief excess", "P1 accepted broadcasts that reached", func(f *fixture) {
 			f.accept(0)
@@ -201,7 +204,8 @@ func TestEachCheck(t *testing.T) {
 		{"late after an excess that ended before the acceptance", "P1 accepted broadcasts that reached", func(f *fixture) {
 			f.accept(0)
 			f.setAbsent(350, AbsenceDown, 2*second, 4*second)
-			f.deliver(0, 1000, 41*second, 0)
+			f.deliver(0, 350, 40*second, 0)
+			f.deliver(350, 1000, 41*second, 0)
 		}},
 		{"late despite a brief pause of all peers", "P1 accepted broadcasts that reached", func(f *fixture) {
 			f.accept(0)
@@ -290,7 +294,8 @@ func TestEachCheck(t *testing.T) {
 			f.missAt(AbsenceDown).RecordTimeGap(second, 20*second)
 		}},
 		{"no catch-up after a partition", "P1 peers that returned", func(f *fixture) { f.missAt(AbsenceCutOff) }},
-		{"slow catch-up", "", func(f *fixture) { f.missAt(AbsenceDown); f.deliver(999, 1000, 90*second, 0) }},
+		{"catch-up in 30 s", "", func(f *fixture) { f.missAt(AbsenceDown); f.deliver(999, 1000, 50*second, 0) }},
+		{"slow catch-up", "P1 deliveries to a peer", func(f *fixture) { f.missAt(AbsenceDown); f.deliver(999, 1000, 51*second, 0) }},
 		{"time gap", "", func(f *fixture) { f.missAt(AbsenceDown).RecordTimeGap(second, 20*second) }},
 		{"channel gap", "", func(f *fixture) { f.missAt(AbsenceDown).RecordChannelGap(message.Tag{}, 1) }},
 		{"gap of another time", "P1 peers that returned", func(f *fixture) { f.missAt(AbsenceDown).RecordTimeGap(-forever, -second) }},
@@ -303,8 +308,8 @@ func TestEachCheck(t *testing.T) {
 		{"repeat in a new log", "", func(f *fixture) {
 			f.accept(0, 1)
 			f.deliverToAll(0, 1)
-			f.recorders[5].BeginLog(50 * second)
-			f.deliver(5, 6, 60*second, 0, 1)
+			f.eraseLogs(1, 50*second)
+			f.deliver(0, 1, 60*second, 0, 1)
 		}},
 		{"changed byte", "P2 deliveries of bytes", func(f *fixture) {
 			payload := f.plan.BuildPayload(0)
@@ -368,13 +373,12 @@ func TestEachCheck(t *testing.T) {
 			f.accept(3)
 			f.deliverToAll(3)
 		}},
-		{"catch-up in an extended drain", "P1 deliveries to a peer", func(f *fixture) {
-			f.plan.Deadline, f.plan.DrainLimit = 50*second, 40
-			f.missAt(AbsenceDown)
-			f.deliver(999, 1000, 90*second, 0)
-		}},
 		{"driver failure", "health node 1 exited", func(f *fixture) { f.measurements.Failures = []string{"node 1 exited"} }},
-	} {
+	})
+}
+
+func checkRecords(t *testing.T, tests []recordCase) {
+	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
 			test.record(f)

@@ -74,30 +74,6 @@ func (recorder *Recorder) findRecovery(excesses excesses, until time.Duration) (
 	return at
 }
 
-// checkLateCatchUp keeps an extended drain from giving a returning peer more than the drain limit.
-func (checker *Checker) checkLateCatchUp(report *Report, excesses excesses, end time.Duration) {
-	if end <= checker.plan.Deadline {
-		return
-	}
-	var late finding
-	limit := max(checker.plan.DrainLimit.Duration(), DeliveryDeadline)
-	for _, number := range checker.listAccepted() {
-		record := &checker.broadcasts[number]
-		for peer := range checker.recorders {
-			recorder := &checker.recorders[peer]
-			delay := recorder.getDelay(number)
-			if delay == neverDelivered {
-				continue
-			}
-			if at := checker.toTime(number, delay); at > checker.plan.Deadline && at > record.acceptedAt+limit &&
-				at > recorder.findRecovery(excesses, at)+limit && recorder.mustCatchUpOn(record, excesses) && !recorder.hasGapFor(record) {
-				late.add(1, "peer %d delivered broadcast %d at %.1f s", peer, number, at.Seconds())
-			}
-		}
-	}
-	report.addViolation("P1", "deliveries to a peer that had been back for longer than the drain limit", late)
-}
-
 // mustCatchUpOn reports whether the peer was away around the acceptance of a
 // broadcast or has lost its log since, or the network was beyond the fault bound.
 func (recorder *Recorder) mustCatchUpOn(record *broadcast, excesses excesses) bool {

@@ -54,9 +54,7 @@ func (checker *Checker) checkInvariants(report *Report) {
 	report.addViolation("I9", "broadcasts repeated more than twice after their return", checker.chain.repeated)
 	report.addViolation("I11", "tables beyond their bound", checker.chain.oversized)
 	checker.chain.sortCheckpoints()
-	if checker.chain.isForked = checker.checkHeaders(report); checker.chain.isForked {
-		return
-	}
+	checker.checkHeaders(report)
 	index := checker.checkListings(report)
 	for number, placed := range index.placements {
 		checker.dateDecision(number, placed)
@@ -102,8 +100,7 @@ func (checker *Checker) checkReplication(report *Report, placements []placement)
 		return func(block int) {
 			for peer, planned := range checker.plan.Peers {
 				for number := block * blockSize; planned.IsRelay() && number < min((block+1)*blockSize, len(placements)); number++ {
-					delay := checker.recorders[peer].getDelay(number)
-					if margins[number]--; planned.IsAdversary || delay != neverDelivered && checker.toTime(number, delay) <= placements[number].replicatedAt {
+					if margins[number]--; planned.IsAdversary || checker.couldConfirm(&checker.recorders[peer], number, placements[number]) {
 						margins[number] += 2
 					}
 				}
@@ -112,11 +109,21 @@ func (checker *Checker) checkReplication(report *Report, placements []placement)
 	})
 	var found finding
 	for number, placed := range placements {
-		if placed.replicatedBy != nil && margins[number] < 0 {
+		if placed.replicatedBy != nil && !placed.isAmbiguous && margins[number] < 0 {
 			found.add(1, "broadcast %d at %.1f s, with %d more relays lacking it than holding it", number, placed.replicatedAt.Seconds(), -margins[number])
 		}
 	}
 	report.addViolation("I4", "broadcasts that counted as replicated while most relays were honest and lacked them", found)
+}
+
+// couldConfirm reports whether a peer's log had a broadcast at some time from its listing to its replication.
+func (checker *Checker) couldConfirm(recorder *Recorder, number int, placed placement) bool {
+	isKept := func(deliveredAt time.Duration) bool {
+		return deliveredAt <= placed.replicatedAt && !recorder.hasResetLog(interval{deliveredAt + 1, placed.listedAt})
+	}
+	delay := recorder.getDelay(number)
+	return delay != neverDelivered && (isKept(checker.toTime(number, delay)) ||
+		slices.ContainsFunc(recorder.redeliveries, func(again release) bool { return again.number == number && isKept(again.at) }))
 }
 
 // checkOutcomes checks the second half of invariant 4, and invariants 6, 8 and 10.
@@ -125,6 +132,8 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 	for number, placed := range placements {
 		record := &checker.broadcasts[number]
 		switch isAccepted := record.outcome == outcomeAccepted; {
+		case placed.isAmbiguous:
+			continue
 		case isAccepted && placed.replicatedAt > record.acceptedAt:
 			unreplicated.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		case isAccepted && record.outcomeNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay/2:
@@ -142,17 +151,18 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 	report.addViolation("I10", "broadcasts accepted before the moment that all nodes compute", earlyAcceptances)
 }
 
-// mayFailListed reports whether the sender had a gap since the submission, or missed checkpoints while the floor passed the listing.
+// mayFailListed reports whether the floor has passed the listing, and the sender had a gap since the submission or missed checkpoints.
 func (checker *Checker) mayFailListed(number int, placed placement) bool {
 	record, sender := &checker.broadcasts[number], checker.getSender(number)
 	pending := interval{record.submittedAt, record.rejectedAt}
-	if slices.ContainsFunc(sender.floorClaims, func(claim floorClaim) bool { return claim.at >= pending.from }) {
-		return true
-	}
+	// RecordProgress dates its claims at the end of the run, so only a time gap has a true time.
+	hasNewGap := slices.ContainsFunc(sender.floorClaims, func(claim floorClaim) bool { return claim.floor == 0 && claim.at >= pending.from }) ||
+		sender.gaps.Contains(placed.position)
 	hasNewEpoch := slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool { return pending.from < signed.at && signed.at < pending.until })
 	// After an even split, the side that counts as cut off can have the majority.
 	wasInMinority := !checker.isMinorityCutOff(interval{placed.replicatedAt, placed.replicatedAt})
-	return (hasNewEpoch || wasInMinority || !sender.isPresentThroughout(pending)) && checker.hasFloorReached(floorClaim{at: pending.until, floor: placed.position + 1})
+	return hasNewGap || (hasNewEpoch || wasInMinority || !sender.isPresentThroughout(pending)) &&
+		checker.hasFloorReached(floorClaim{at: pending.until, floor: placed.position + 1})
 }
 
 // checkProgress checks invariant 7.
@@ -161,7 +171,7 @@ func (checker *Checker) checkProgress(report *Report, index listingIndex) {
 	lastEpoch := checker.chain.epochs[len(checker.chain.epochs)-1]
 	positions := slices.Repeat([]chain.Position{chain.MaxPosition}, len(checker.broadcasts))
 	for position, id := range index.ids {
-		if number, isHonest := checker.numbers[id]; isHonest {
+		if number, isHonest := checker.numbers[id]; isHonest && !index.placements[number].isAmbiguous {
 			positions[number] = min(positions[number], position)
 		}
 	}
@@ -170,8 +180,8 @@ func (checker *Checker) checkProgress(report *Report, index listingIndex) {
 			recorder := &checker.recorders[peer]
 			validEnd := lastEpoch.GetValidEnd(recorder.epoch)
 			for number, position := range positions {
-				if !recorder.hasLogged(number) && position < validEnd && !recorder.hasRetentionGap && recorder.delivered.Contains(position) &&
-					!recorder.hasSkipped(index.ids[position]) {
+				if !recorder.hasLogged(number) && position < validEnd && checker.broadcasts[number].submittedAt > recorder.removedUntil &&
+					recorder.delivered.Contains(position) && !recorder.hasSkipped(index.ids[position]) {
 					skipped[peer].add(1, "peer %d, position %d", peer, position)
 				}
 			}

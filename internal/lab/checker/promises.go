@@ -94,10 +94,11 @@ func (checker *Checker) checkIntegrity(report *Report) {
 // checkOrder checks P3 in two steps: peers deliver in the order of sequences,
 // and sequences follow the order in which the sender stored the submissions.
 func (checker *Checker) checkOrder(report *Report, excesses excesses) {
-	var inverted, skipped, misnumbered finding
+	var inverted, skipped, misnumbered, ofColluders finding
 	for peer := range checker.recorders {
 		recorder := &checker.recorders[peer]
-		skipped.add(recorder.skipCount, "peer %d", peer)
+		skipped.add(recorder.skipCount+checker.countUnremovedSkips(recorder), "peer %d", peer)
+		ofColluders.add(recorder.colluderDisorder.count, "peer %d %s", peer, recorder.colluderDisorder.example)
 		for _, pair := range recorder.inversions {
 			if !checker.canBeForked(int(pair.number), int(pair.deliveredFirst), excesses) {
 				inverted.add(1, "peer %d delivered broadcast %d after %d", peer, pair.number, pair.deliveredFirst)
@@ -130,6 +131,21 @@ func (checker *Checker) checkOrder(report *Report, excesses excesses) {
 	report.Reordered = report.addViolation("P3", "deliveries after a later broadcast of the same channel", inverted) +
 		report.addViolation("P3", "deliveries that skip a predecessor without a gap, or that a gap had ruled out", skipped) +
 		report.addViolation("P3", "broadcasts whose tag or sequence contradicts the order of storage", misnumbered)
+}
+
+// countUnremovedSkips counts the skips whose predecessor was submitted after the end of the retention gap.
+func (checker *Checker) countUnremovedSkips(recorder *Recorder) (count int) {
+	for _, skip := range recorder.skipsAfterRemoval {
+		for number := skip.delivered.Number - 1; number >= 0; number-- {
+			if record := &checker.broadcasts[number]; record.receipt.tag == skip.delivered.tag && record.receipt.sequence == skip.delivered.sequence-1 {
+				if record.submittedAt > skip.removedUntil {
+					count++
+				}
+				break
+			}
+		}
+	}
+	return count
 }
 
 // isNumberedInOrder reports whether two receipts of one channel agree with the
@@ -200,32 +216,4 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses e
 	report.addOmission(unfinished.count > 0, "P5", "%d broadcasts were still pending at a running sender", unfinished.count)
 	report.addOmission(interrupted.count > 0, "P5", "%d submissions have no final answer, because their sender stopped or lost its disk",
 		interrupted.count)
-}
-
-// checkRecovery applies require_recovery: without a retention limit, an expiry or a loss of
-// logs beyond the fault bound, nothing justifies giving up on a broadcast, or a gap.
-// Retention by age justifies no failure of a broadcast that is younger than max_age_s.
-func (checker *Checker) checkRecovery(report *Report) {
-	plan := checker.plan
-	canExpire := plan.Deadline >= time.Duration(plan.Parameters.MessageLifetimeHours)*time.Hour
-	maxAge := plan.Retention.MaxAge.Duration()
-	canRemoveEarly := plan.Retention.MaxSizeMiB > 0 ||
-		maxAge > 0 && slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultClockStep })
-	if !plan.RequiresRecovery || canRemoveEarly || canExpire || checker.hasLostTooManyLogs() {
-		return
-	}
-	var failed, gaps finding
-	for number := range checker.broadcasts {
-		record := &checker.broadcasts[number]
-		if record.outcome == outcomeFailed && (maxAge == 0 || record.rejectedAt < record.submittedAt+maxAge) {
-			failed.add(1, "broadcast %d", number)
-		}
-	}
-	for peer := range checker.recorders {
-		if recorder := &checker.recorders[peer]; recorder.isHonest && maxAge == 0 {
-			gaps.add(recorder.gapCount, "peer %d", peer)
-		}
-	}
-	report.addViolation("P5", "broadcasts that failed although retention removed nothing", failed)
-	report.addViolation("P1", "gaps although retention removed nothing", gaps)
 }

@@ -56,7 +56,13 @@ type channelHead struct {
 // inversion is a delivery of number after that of a message with no lower sequence.
 type inversion struct{ number, deliveredFirst int32 }
 
-// release is the moment at which a peer handed a submission to gossip.
+// skipAfterRemoval is a channel's first delivery after a retention gap that ends at removedUntil, without its predecessor.
+type skipAfterRemoval struct {
+	delivered    *Message
+	removedUntil time.Duration
+}
+
+// release is the moment at which a peer handed a submission to gossip or to its application.
 type release struct {
 	number int
 	at     time.Duration
@@ -87,15 +93,23 @@ type Recorder struct {
 	delays     []uint16
 	longDelays map[int]uint32
 	releases   []release
+	// redeliveries are the deliveries in a later log.
+	redeliveries []release
+	// skipsAfterRemoval are checked at the end, when their predecessors' receipts are known.
+	skipsAfterRemoval []skipAfterRemoval
 
 	// These describe the current log.
-	isLogged        []uint64
-	heads           []channelHead
-	timeGaps        []interval
-	channelGaps     []channelGap
-	hasRetentionGap bool
-	skippedAt       map[message.ID]time.Duration
-	gapSuffixes     []gapSuffix
+	isLogged    []uint64
+	heads       []channelHead
+	timeGaps    []interval
+	channelGaps []channelGap
+	// removedUntil is the end of the latest retention gap, or -forever. isContinued has the tag indexes that were delivered since.
+	removedUntil time.Duration
+	isContinued  map[int]bool
+	// colluderSequences has the highest delivered sequence by Message.tagIndex.
+	colluderSequences []uint32
+	skippedAt         map[message.ID]time.Duration
+	gapSuffixes       []gapSuffix
 	// delivered and gaps are positions of epoch.
 	delivered, gaps chain.RangeSet
 	epoch           chain.EpochID
@@ -103,6 +117,7 @@ type Recorder struct {
 	inversions                                                       []inversion
 	deliveryCount, duplicateCount, corruptCount, skipCount, gapCount int
 	repeatedSkipCount                                                int
+	colluderDisorder                                                 finding
 
 	// Neighbors in Checker.recorders are written by different cores.
 	_ cpu.CacheLinePad
@@ -147,13 +162,15 @@ func (recorder *Recorder) BeginLog(at time.Duration) {
 	clear(recorder.isLogged)
 	clear(recorder.heads)
 	clear(recorder.skippedAt)
-	recorder.timeGaps, recorder.channelGaps, recorder.gapSuffixes, recorder.hasRetentionGap = nil, nil, nil, false
+	clear(recorder.colluderSequences)
+	recorder.timeGaps, recorder.channelGaps, recorder.gapSuffixes = nil, nil, nil
+	recorder.removedUntil, recorder.isContinued = -forever, nil
 }
 
 // RecordRelease records that the peer has handed a message to gossip. For a driver
 // that cannot observe this, the first delivery at any honest peer stands in.
 func (recorder *Recorder) RecordRelease(at time.Duration, released *Message) {
-	if recorder.isHonest && released.Number != scenario.None {
+	if recorder.isHonest && released.Number >= 0 {
 		recorder.releases = append(recorder.releases, release{released.Number, at})
 	}
 }
@@ -161,6 +178,10 @@ func (recorder *Recorder) RecordRelease(at time.Duration, released *Message) {
 // RecordDelivery records the next entry of the peer's log, when it is readable.
 func (recorder *Recorder) RecordDelivery(at time.Duration, delivered *Message) {
 	if !recorder.isHonest {
+		return
+	}
+	if delivered.Number == ColluderNumber {
+		recorder.recordColluderOrder(at, delivered)
 		return
 	}
 	recorder.deliveryCount++
@@ -190,6 +211,8 @@ func (recorder *Recorder) RecordDelivery(at time.Duration, delivered *Message) {
 		if ticks >= overflowDelay {
 			recorder.longDelays[number] = uint32(ticks)
 		}
+	} else {
+		recorder.redeliveries = append(recorder.redeliveries, release{number, at})
 	}
 	if delivered.tagIndex != scenario.None {
 		recorder.recordChannelOrder(delivered)
@@ -206,12 +229,21 @@ func (recorder *Recorder) recordChannelOrder(delivered *Message) {
 		recorder.inversions = append(recorder.inversions, inversion{int32(delivered.Number), head.number})
 		return
 	}
-	isAfterSilentGap := delivered.sequence > head.sequence+1 && !recorder.hasRetentionGap &&
-		!recorder.hasChannelGap(delivered.tag, delivered.sequence-1)
-	if isAfterSilentGap || recorder.hasChannelGap(delivered.tag, delivered.sequence) {
+	isAfterSilentGap := recorder.isSilentSkip(delivered, head.sequence)
+	switch isFirstAfterRemoval := recorder.isContinued != nil && !recorder.isContinued[delivered.tagIndex]; {
+	case recorder.hasChannelGap(delivered.tag, delivered.sequence), isAfterSilentGap && !isFirstAfterRemoval:
 		recorder.skipCount++
+	case isAfterSilentGap:
+		recorder.skipsAfterRemoval = append(recorder.skipsAfterRemoval, skipAfterRemoval{delivered, recorder.removedUntil})
+	}
+	if recorder.isContinued != nil {
+		recorder.isContinued[delivered.tagIndex] = true
 	}
 	*head = channelHead{int32(delivered.Number), delivered.sequence}
+}
+
+func (recorder *Recorder) isSilentSkip(delivered *Message, lastSequence uint32) bool {
+	return delivered.sequence > lastSequence+1 && !recorder.hasChannelGap(delivered.tag, delivered.sequence-1)
 }
 
 // RecordTimeGap records an entry which says that messages that the network
@@ -227,7 +259,7 @@ func (recorder *Recorder) RecordTimeGap(from, until time.Duration) {
 // had not read by at.
 func (recorder *Recorder) RecordRetentionGap(at time.Duration) {
 	recorder.RecordTimeGap(-forever, at)
-	recorder.hasRetentionGap = true
+	recorder.removedUntil, recorder.isContinued = at, map[int]bool{}
 }
 
 // RecordChannelGap records an entry which says that the messages of tag up to

@@ -1,6 +1,10 @@
 package checker
 
-import "treecast/internal/format/message"
+import (
+	"time"
+
+	"treecast/internal/format/message"
+)
 
 // maxRepeatCount repeats the protocol's bound on what one process sends of a broadcast after its return.
 const maxRepeatCount = 2
@@ -15,10 +19,13 @@ type repeats struct {
 }
 
 // RecordSpread records what the receipt of a pending broadcast says as its sender emits the trees of round.
-func (checker *Checker) RecordSpread(number int, round uint64, hasSpread bool) {
-	state := &checker.broadcasts[number].repeats
-	if hasSpread && !state.hasSpread {
-		state.round, state.awaitsRepeat = round, true
+func (checker *Checker) RecordSpread(number int, at time.Duration, round uint64, hasSpread bool) {
+	record := &checker.broadcasts[number]
+	state := &record.repeats
+	if !hasSpread {
+		record.spreadAt = 0
+	} else if !state.hasSpread {
+		state.round, state.awaitsRepeat, record.spreadAt = round, true, at
 	}
 	state.hasSpread = hasSpread
 }

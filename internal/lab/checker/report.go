@@ -153,17 +153,18 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	}
 	checker.checkInvariants(report)
 	reaches, excesses := checker.computeReaches(), checker.findExcesses()
+	checker.losses = checker.findLosses(excesses)
 	checker.addService(report, reaches, measurements.End)
 	checker.checkDeadlines(report, reaches, excesses, measurements.End)
 	checker.checkCatchUp(report, excesses, measurements.End)
-	checker.checkLateCatchUp(report, excesses, measurements.End)
+	checker.checkLateCatchUp(report, excesses)
 	checker.checkMinorityAcceptance(report)
 	checker.checkSkips(report, excesses, measurements.End)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
 	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts(reaches)
 	checker.checkAnswers(report, reaches, excesses)
-	checker.checkRecovery(report)
+	checker.checkRecovery(report, reaches, excesses, measurements.End)
 	report.ColluderUptimes, report.rootCellCount = checker.listColluderUptimes(measurements.End), measurements.MaxSenderCopies
 	report.CheckSenderCopies(plan.Parameters, measurements.MaxMergedCopies)
 	for _, failure := range measurements.Failures {

@@ -2,6 +2,7 @@ package histories
 
 import (
 	"testing"
+	"time"
 
 	"treecast/internal/core/node"
 	"treecast/internal/format/chain"
@@ -20,6 +21,7 @@ func TestBacklogOfSlowRelaysIsNoFlood(t *testing.T) {
 		downlinks[config.Self] = &slowDownlink{Core: core}
 		return downlinks[config.Self]
 	}
+	h.wrapperFaults = [][2]time.Duration{{0, 30 * time.Second}} // The backlog lasts until the load ends.
 	h.addStep(20, func() {
 		for _, downlink := range downlinks {
 			downlink.isUnlimited = true

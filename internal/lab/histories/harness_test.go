@@ -69,6 +69,8 @@ type history struct {
 	members []*member
 	// wrap, if not nil, changes the core of each honest peer.
 	wrap func(core node.Core, config node.Config) node.Core
+	// wrapperFaults has the intervals in which wrap cuts or slows the network.
+	wrapperFaults [][2]time.Duration
 	// steps are called at each whole simulated second.
 	steps []func(second int)
 }
@@ -101,7 +103,7 @@ func (h *history) addStep(second int, run func()) {
 // getFaultyPeer returns the first peer of the first fault.
 func (h *history) getFaultyPeer() roster.Index { return h.plan.Events[0].Peers[0] }
 
-// release signs a message that the checker ignores, and has a member release it. A nil predecessor starts a channel.
+// release signs a message that the checker takes for a colluder's, and has a member release it. A nil predecessor starts a channel.
 func (h *history) release(index roster.Index, predecessor *message.Message, age time.Duration) *message.Message {
 	origin := h.members[index]
 	var reference message.Reference
@@ -126,7 +128,7 @@ func (h *history) simulate() *checker.Report {
 	}
 	nextSecond := 0
 	result, err := sim.Run(h.Context(), h.plan, sim.Options{
-		WorkerCount: 1,
+		WorkerCount: 1, ScriptedFaults: h.wrapperFaults,
 		WrapCore: func(core node.Core, config node.Config) node.Core {
 			started := &member{Core: coalition.WrapCore(core, config), config: config, inner: core.(*node.Node), received: map[message.ID]*message.Message{}}
 			if h.members[config.Self] = started; h.wrap != nil && !h.plan.Peers[config.Self].IsAdversary {

@@ -2,6 +2,7 @@ package histories
 
 import (
 	"testing"
+	"time"
 
 	"treecast/internal/core/node"
 	"treecast/internal/format/chain"
@@ -52,6 +53,7 @@ func TestTCPMinorityWithAllOfASendersNeighborsAcceptsNothing(t *testing.T) {
 			return (peer <= sender) != (config.Self <= sender) && (isSplit || min(peer, config.Self) == sender)
 		}}
 	}
+	h.wrapperFaults = [][2]time.Duration{{15 * time.Second, 50 * time.Second}}
 	h.assertNoReplication(15, 50)
 	h.addStep(15, func() { isSplit = true })
 	h.addStep(50, func() {

@@ -114,6 +114,14 @@ func (replay *replayer) beginFile(header Header) error {
 }
 
 func (replay *replayer) defineMessage(event Event) error {
+	id, tag, err := event.Identity.Parse()
+	if err != nil {
+		return err
+	}
+	if event.Number == checker.ColluderNumber {
+		replay.messages = append(replay.messages, replay.checker.ResolveColluderMessage(tag, event.Identity.Sequence))
+		return nil
+	}
 	var payload []byte
 	if event.Number != scenario.None {
 		if event.Number < 0 || event.Number >= len(replay.plan.Submissions) {
@@ -121,11 +129,8 @@ func (replay *replayer) defineMessage(event Event) error {
 		}
 		payload = replay.plan.BuildPayload(event.Number)
 	}
-	id, tag, err := event.Identity.Parse()
-	if err == nil {
-		replay.messages = append(replay.messages, replay.checker.Resolve(id, tag, event.Identity.Sequence, payload))
-	}
-	return err
+	replay.messages = append(replay.messages, replay.checker.Resolve(id, tag, event.Identity.Sequence, payload))
+	return nil
 }
 
 func (replay *replayer) applyPeerEvent(event Event) error {

@@ -8,6 +8,7 @@ import (
 	"treecast/client"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/lab/checker"
 	"treecast/internal/lab/record"
 	"treecast/internal/lab/scenario"
 )
@@ -53,7 +54,7 @@ func (run *runner) recordGap(target *peer, entry client.Entry) error {
 	return nil
 }
 
-// recordEntry advances the peer's cursor. It leaves out a colluder's own broadcast.
+// recordEntry advances the peer's cursor.
 func (run *runner) recordEntry(target *peer, encoded []byte) error {
 	at := run.now()
 	cursor, rest, _ := bytes.Cut(bytes.TrimPrefix(encoded, []byte(`{"cursor":"`)), []byte(`",`))
@@ -73,11 +74,13 @@ func (run *runner) recordEntry(target *peer, encoded []byte) error {
 			return run.recordGap(target, entry)
 		}
 		_, tag, err := getEntryIdentity(entry).Parse()
-		if err != nil || scenario.IsColluderPayload(tag, entry.Payload) {
+		if err != nil {
 			return err
 		}
 		number, isIntact := run.plan.IdentifyPayload(entry.Payload)
-		if !isIntact {
+		if scenario.IsColluderPayload(tag, entry.Payload) {
+			number = checker.ColluderNumber
+		} else if !isIntact {
 			number = scenario.None
 		}
 		known = knownMessage{bytes.Clone(rest), run.writer.DefineMessage(number, getEntryIdentity(entry))}

@@ -16,8 +16,8 @@ func BuildColluderPayload(tag message.Tag, nonce uint64) []byte {
 	return payload
 }
 
-// IsColluderPayload reports whether a message is a colluder's own broadcast. The
-// promises do not cover those, so drivers do not record their deliveries. The same
+// IsColluderPayload reports whether a message is a colluder's own broadcast. Only
+// P2 and P3 cover those. The same
 // payload under any other tag is a forgery, and is recorded as corrupt.
 func IsColluderPayload(tag message.Tag, payload []byte) bool {
 	return bytes.HasPrefix(payload, tag[:]) || bytes.HasPrefix(payload, new(message.Tag)[:])

@@ -238,11 +238,9 @@ func (peer *peer) readLog() {
 	}
 	for ; client.cursor < log.SyncedEnd(); client.cursor++ {
 		if delivered := log.GetMessage(client.cursor); delivered != nil {
-			if !scenario.IsColluderPayload(delivered.Tag(), delivered.Payload()) {
-				resolved := peer.resolveMessage(delivered)
-				peer.recorder.RecordDelivery(peer.now, resolved)
-				peer.recorder.RecordDeliveredHour(peer.now, resolved, delivered.Hour())
-			}
+			resolved := peer.resolveMessage(delivered)
+			peer.recorder.RecordDelivery(peer.now, resolved)
+			peer.recorder.RecordDeliveredHour(peer.now, resolved, delivered.Hour())
 		} else if gap, isGap := log.ReadGap(client.cursor); isGap {
 			peer.recordGap(gap)
 		}
@@ -252,7 +250,7 @@ func (peer *peer) readLog() {
 // recordReleases passes the messages that a tick has appended from position on to the checker. A leaf releases in a tick.
 func (peer *peer) recordReleases(position inbox.Position) {
 	for log := peer.disk.log; position < log.End(); position++ {
-		if released := log.GetMessage(position); released != nil && !scenario.IsColluderPayload(released.Tag(), released.Payload()) {
+		if released := log.GetMessage(position); released != nil {
 			peer.recorder.RecordRelease(peer.now, peer.resolveMessage(released))
 		}
 	}
@@ -323,6 +321,9 @@ func (peer *peer) resolveMessage(delivered *message.Message) *checker.Message {
 	resolved := peer.worker.resolved[delivered]
 	if resolved == nil {
 		resolved = peer.simulation.checker.Resolve(delivered.ID(), delivered.Tag(), delivered.Sequence(), delivered.Payload())
+		if delivered.Form() == message.FormRenewed {
+			peer.simulation.checker.RecordRenewal(resolved)
+		}
 		if peer.simulation.plan.CipherSuite == scenario.CipherSuiteFast {
 			peer.worker.resolved[delivered] = resolved
 		}

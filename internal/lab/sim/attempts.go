@@ -26,7 +26,7 @@ func (peer *peer) observeReceipts(round uint64) {
 	}
 	for _, open := range peer.application.open {
 		receipt, _ := peer.core.GetReceipt(open.id)
-		peer.simulation.checker.RecordSpread(open.number, round, receipt.HasSpread)
+		peer.simulation.checker.RecordSpread(open.number, peer.now, round, receipt.HasSpread)
 	}
 }
 

@@ -106,19 +106,34 @@ func (simulation *simulation) hasSynced(directory roster.Index, listing *chain.L
 	return isFound
 }
 
-// recordFinalState passes an honest peer's stored progress and the sizes of its tables to the checker.
+// recordFinalState passes an honest peer's stored progress to the checker.
 func (peer *peer) recordFinalState(end time.Duration) {
 	if peer.disk.log == nil || peer.disk.isErased {
 		return
 	}
-	progress, checker := peer.disk.log.StoredProgress(), peer.simulation.checker
+	progress := peer.disk.log.StoredProgress()
 	peer.observeCheckpoints(progress.Head)
 	peer.recorder.RecordProgress(end, progress.Epoch.ID(), progress.Done, progress.Gaps)
-	checker.RecordTableSize(peer.index, "early keys", len(progress.EarlyKeys), inbox.MaxEarlyKeyCount)
+	peer.recordTableSizes()
+}
+
+// sampleTableSizes checks invariant 11 at the honest peers. It is called between two windows.
+func (simulation *simulation) sampleTableSizes() {
+	for index := range simulation.peers {
+		if sampled := &simulation.peers[index]; !simulation.plan.Peers[index].IsAdversary && sampled.isRunning() {
+			sampled.recordTableSizes()
+		}
+	}
+}
+
+func (peer *peer) recordTableSizes() {
+	checker := peer.simulation.checker
+	checker.RecordTableSize(peer.index, "early keys", len(peer.disk.log.StoredProgress().EarlyKeys), inbox.MaxEarlyKeyCount)
 	if peer.core == nil {
 		return
 	}
 	status, size := peer.getStatus().Chain, 0
+	defer peer.setReadErrorProbability(peer.disk.readErrorProbability)
 	peer.setReadErrorProbability(0)
 	_ = peer.disk.directory.Scan(nil, func(key, value []byte) bool { // Reads do not fail now.
 		size += len(key) + len(value)

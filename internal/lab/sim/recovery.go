@@ -42,6 +42,8 @@ func (peer *peer) findSymptom() string {
 	switch found := slices.IndexFunc(status.Warnings, func(w node.Warning) bool { return slices.Contains(recoveryWarnings, w.Code) }); {
 	case found >= 0:
 		return "reports " + status.Warnings[found].Code
+	case status.IsCatchingUp:
+		return "does not report a complete log"
 	case !status.Chain.IsFresh:
 		return "receives no checkpoints"
 	case status.Chain.PooledCount > 0 && status.Chain.OldestPooledAge > peer.now-peer.simulation.plan.DrainStart:

@@ -22,8 +22,12 @@ import (
 	"treecast/internal/lab/scenario"
 )
 
-// drainCheckInterval is the simulated time between checks for the end of a run.
-const drainCheckInterval = time.Second
+const (
+	// drainCheckInterval is the simulated time between checks for the end of a run.
+	drainCheckInterval = time.Second
+	// sampleInterval is that between samples of the nodes' tables and deferrals.
+	sampleInterval = 10 * time.Second
+)
 
 // Options are the settings of a run that are not part of its scenario. Every
 // field is optional.
@@ -40,6 +44,8 @@ type Options struct {
 	// AtBarrier is called after each window, while no peer runs. All events before
 	// now have happened. It must not pass events to a core.
 	AtBarrier func(now time.Duration)
+	// ScriptedFaults has the start and the end of each fault of the network that WrapCore adds to those of the plan.
+	ScriptedFaults [][2]time.Duration
 }
 
 // Result is the outcome of a run.
@@ -83,7 +89,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 		return nil, err
 	}
 	measurements := checker.Measurements{Driver: "sim"}
-	now, nextDrainCheck := simulation.engine.start, plan.DrainStart
+	now, nextSampleAt, nextDrainCheck := simulation.engine.start, time.Duration(0), plan.DrainStart
 	lastProgress := progress{wallStart, now}
 	for deadline := plan.Deadline; now < deadline; {
 		if ctx.Err() != nil {
@@ -93,6 +99,13 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 		now = simulation.engine.runWindow()
 		simulation.recordCheckpoints()
 		simulation.recordAttempts()
+		if now >= nextSampleAt {
+			nextSampleAt = now + sampleInterval
+			simulation.sampleTableSizes()
+			if plan.RequiresRecovery {
+				simulation.recordDeferrals(now)
+			}
+		}
 		if err := simulation.operator.checkDirectories(now); err != nil {
 			return nil, err
 		}
@@ -126,6 +139,9 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	created := &simulation{
 		plan: plan, options: options, checker: checker.New(plan), paths: newPaths(plan),
 		maxEntryCount: getMaxEntryCount(plan), peers: make([]peer, len(plan.Peers)), directories: plan.ListAllDirectories(),
+	}
+	for _, fault := range options.ScriptedFaults {
+		created.checker.RecordScriptedFault(fault[0], fault[1])
 	}
 	var err error
 	if created.roster, err = created.rosters.buildRosters(plan); err != nil {

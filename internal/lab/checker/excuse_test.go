@@ -1,0 +1,164 @@
+package checker
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/message"
+	"treecast/internal/lab/scenario"
+)
+
+func (f *fixture) deliverOfColluder(peer int, sequences ...uint32) {
+	tag := message.Tag{7}
+	for _, sequence := range sequences {
+		f.recorders[peer].RecordDelivery(second, f.Resolve(message.ID{byte(sequence)}, tag, sequence, scenario.BuildColluderPayload(tag, 0)))
+	}
+}
+
+// setHistory applies require_recovery with a history of duration.
+func (f *fixture) setHistory(duration time.Duration) {
+	f.plan.RequiresRecovery, f.plan.Parameters.HistoryS = true, uint32(duration/second)
+}
+
+func TestExcusesCoverOnlyTheirOwnCase(t *testing.T) {
+	checkRecords(t, []recordCase{
+		{"rolling restart", "P1 deliveries to a peer", func(f *fixture) {
+			f.accept(oneShot)
+			for peer := range f.recorders {
+				from := 12*second + time.Duration(peer/100)*2*second
+				f.recorders[peer].BeginAbsence(from, AbsenceDown)
+				f.recorders[peer].EndAbsence(from+1500*time.Millisecond, AbsenceDown)
+			}
+			f.deliver(0, 1, 8*second, oneShot)
+			f.deliver(1, testPeerCount, 62*second, oneShot)
+		}},
+		{"return just before the acceptance", "P1 deliveries to a peer", func(f *fixture) {
+			f.accept(oneShot)
+			f.setAbsent(300, AbsenceDown, 0, 1500*time.Millisecond)
+			f.deliver(300, testPeerCount, 8*second, oneShot)
+			f.deliver(0, 300, acceptTime+DeliveryDeadline+tick, oneShot)
+		}},
+		{"slow refill of an empty disk", "P1 deliveries to a peer", func(f *fixture) {
+			f.accept(0)
+			f.deliverToAll(0)
+			f.eraseLogs(1, 50*second)
+			f.deliver(0, 1, 81*second, 0)
+		}},
+		{"skip within a channel that continued after a retention gap", "P3 deliveries that skip", func(f *fixture) {
+			f.recorders[0].RecordRetentionGap(5 * second)
+			f.accept(0, 1, 2)
+			f.deliver(1, testPeerCount, 8*second, 0, 1, 2)
+			f.deliver(0, 1, 8*second, 0, 2)
+		}},
+		{"skip of a broadcast that is newer than the retention gap", "P3 deliveries that skip", func(f *fixture) {
+			f.recorders[0].RecordRetentionGap(-5 * second)
+			f.accept(0, 1)
+			f.deliver(1, testPeerCount, 8*second, 0, 1)
+			f.deliver(0, 1, 8*second, 1)
+		}},
+		{"colluder's channel in order", "", func(f *fixture) { f.deliverOfColluder(0, 1, 2, 3) }},
+		{"gap after disks were lost and refilled in turn", "P1 gaps although", func(f *fixture) {
+			f.plan.RequiresRecovery = true
+			for peer := range 600 {
+				at := 10*second + time.Duration(peer/300)*40*second
+				f.recorders[peer].BeginAbsence(at-second, AbsenceDown)
+				f.recorders[peer].EndAbsence(at, AbsenceDown)
+				f.recorders[peer].BeginLog(at)
+			}
+			f.recorders[0].RecordTimeGap(-forever, 60*second)
+		}},
+		{"failure long after a loss of logs", "P5 broadcasts that failed", func(f *fixture) {
+			f.plan.RequiresRecovery = true
+			f.eraseLogs(1000, -2*second)
+			f.plan.Submissions[oneShot].At = 50 * second
+			f.store(oneShot, outbox.StateFailed)
+			f.broadcasts[oneShot].rejectedAt = 60 * second
+		}},
+		{"failure before the lifetime ends in a long run", "P5 broadcasts that failed", func(f *fixture) {
+			f.plan.RequiresRecovery, f.plan.Deadline = true, 100*time.Hour
+			f.store(oneShot, outbox.StateFailed)
+		}},
+		{"failure with a size limit that is not reached", "P5 broadcasts that failed", func(f *fixture) {
+			f.plan.RequiresRecovery, f.plan.Retention.MaxSizeMiB, f.plan.Parameters.HistoryMiB = true, 1, 1
+			f.store(oneShot, outbox.StateFailed)
+		}},
+		{"gap at a peer that was never away", "P1 gaps although", func(f *fixture) {
+			f.setHistory(45 * second)
+			f.recorders[0].RecordTimeGap(second, 20*second)
+		}},
+		{"gap after an absence beyond the history", "", func(f *fixture) {
+			f.setHistory(45 * second)
+			f.missAt(AbsenceDown).RecordTimeGap(second, 20*second)
+		}},
+		{"gap after an absence within the history", "P1 broadcasts in a gap", func(f *fixture) {
+			f.setHistory(55 * second)
+			f.missAt(AbsenceDown).RecordTimeGap(second, 20*second)
+		}},
+	})
+}
+
+// The sender's only gap precedes the submission, but RecordProgress dates it at the end of the run.
+func TestEarlierGapExcusesNoFailureOfAListedBroadcast(t *testing.T) {
+	f := newFixture(t)
+	f.store(oneShot, outbox.StateFailed)
+	f.recorders[0].RecordProgress(endTime, 1, chain.RangeSet{{End: 5}}, chain.RangeSet{{End: 1}})
+	if f.mayFailListed(oneShot, placement{isListed: true, position: 4, listedAt: 5 * second, replicatedAt: 6 * second}) {
+		t.Error("mayFailListed is true for position 4, although the sender's gap ends at position 1")
+	}
+}
+
+func TestRelayThatLostItsDiskBeforeTheListingHoldsNothing(t *testing.T) {
+	f, placed := newFixture(t), placement{listedAt: 20 * second, replicatedAt: 22 * second}
+	f.deliver(0, 3, 8*second, 0)
+	f.eraseLogs(2, 15*second)
+	f.deliver(1, 2, 21*second, 0)
+	for peer, expected := range []bool{false, true, true} {
+		if actual := f.couldConfirm(&f.recorders[peer], 0, placed); actual != expected {
+			t.Errorf("couldConfirm is %t for peer %d", actual, peer)
+		}
+	}
+}
+
+// These rules need the simulator's record of the directories.
+func TestLimitsOnWaitsAndRefusals(t *testing.T) {
+	acceptAt := func(f *fixture, spreadAt, acceptedAt time.Duration) {
+		f.accept(oneShot)
+		f.broadcasts[oneShot].spreadAt, f.broadcasts[oneShot].acceptedAt = spreadAt, acceptedAt
+	}
+	refuse := func(f *fixture) {
+		f.RecordSubmit(oneShot, 80*second)
+		f.RecordRefusal(oneShot, 80*second, RefusalBusy)
+	}
+	deliverLate := func(f *fixture) {
+		f.store(oneShot, outbox.StatePending)
+		f.deliver(0, 900, 8*second, oneShot)
+		f.deliver(900, testPeerCount, 39*second, oneShot)
+	}
+	for _, test := range []struct {
+		recordCase
+		outage interval
+	}{
+		{recordCase{"answer 30 s after an outage", "", func(f *fixture) { acceptAt(f, 8*second, 90*second) }}, interval{0, 60 * second}},
+		{recordCase{"later answer", "broadcasts that had spread", func(f *fixture) { acceptAt(f, 8*second, 91*second) }}, interval{0, 60 * second}},
+		{recordCase{"retries for 5 minutes", "", func(f *fixture) { acceptAt(f, 0, 300*second) }}, interval{}},
+		{recordCase{"retries for 7 minutes", "broadcasts whose healthy sender", func(f *fixture) { acceptAt(f, 0, 420*second) }}, interval{}},
+		{recordCase{"busy soon after an outage", "", refuse}, interval{0, 30 * second}},
+		{recordCase{"busy long after an outage", "busy answers without", refuse}, interval{0, 10 * second}},
+		{recordCase{"no early delivery during an outage", "first broadcasts", deliverLate}, interval{0, 60 * second}},
+		{recordCase{"renewed broadcast waits", "", func(f *fixture) { deliverLate(f); f.broadcasts[oneShot].isRenewed = true }}, interval{0, 60 * second}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f, report := newFixture(t), Report{}
+			test.record(f)
+			f.checkWaits(&report, excesses{test.outage})
+			f.checkRefusals(&report, excesses{test.outage})
+			f.checkEarlyDeliveries(&report, f.computeReaches(), nil, endTime)
+			if len(report.Violations) != min(len(test.expected), 1) || len(report.Violations) == 1 && !strings.HasPrefix(report.Violations[0].Message, test.expected) {
+				t.Errorf("violations are %q; expected %q", report.Violations, test.expected)
+			}
+		})
+	}
+}
