@@ -9,4 +9,5 @@ Schedule 44007906 breaks the same invariant, and was not analyzed.
 
 **No fix was tried.** An acceptance could wait for a synchronized clock, but would then stay pending for as long as the relays disagree on the time.
 
-Expected failure: `TestOpenSchedulesKeepThePromises`.
+Expected failure: `TestAcceptanceAwaitsItsMomentWhileTheTimeIsUnconfirmed`. The two schedules showed the bug with 1 of 16 seeds each, so any change of the core lost it.
+106 small schedules with frozen, paused and restarted nodes did not show it.
