@@ -53,6 +53,8 @@ type Receipt struct {
 	LinkedCount int `json:"linked_count,omitzero"`
 	// Revision orders the corrections and retractions of one tip.
 	Revision int `json:"revision,omitzero"`
+	// IsTipUnknown: the node has no tip with the Secret of this answer or amendment, so that may be mistyped.
+	IsTipUnknown bool `json:"is_tip_unknown,omitzero"`
 
 	// submission is set in a pending receipt from StoreSubmission.
 	submission *Submission
@@ -230,6 +232,7 @@ func (client *Client) refreshReceipt(ctx context.Context, receipt Receipt) (Rece
 		latest, err = client.Submit(ctx, lookup, 0)
 	}
 	// Only the answer to a submission describes the budget of its secret.
+	latest.IsTipUnknown = receipt.IsTipUnknown
 	if latest.LinkedCount, latest.Revision = receipt.LinkedCount, receipt.Revision; receipt.LinkedCount > int(receipt.Sequence) {
 		latest.Remaining = receipt.Remaining
 	}

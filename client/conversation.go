@@ -77,7 +77,7 @@ type Annotation struct {
 	Amendment *Amendment `json:"amendment,omitempty"`
 }
 
-// Amendment is the retraction of a tip, or else its latest correction.
+// Amendment is the retraction of a tip, or else its latest correction. It is empty while the node cannot read that retraction.
 type Amendment struct {
 	ID      string `json:"id"`
 	Payload []byte `json:"payload"`
@@ -104,7 +104,7 @@ type ReplyList struct {
 	Replies    []Reply `json:"replies"`
 	NextCursor string  `json:"next_cursor"`
 	HasMore    bool    `json:"has_more,omitempty"`
-	// MissingUntil, unless it is zero: the log has a gap after the secret's tip, and may lack replies from before this time.
+	// MissingUntil, unless it is zero: the log has a gap that is not older than the secret's tip, and may lack replies from before this time.
 	MissingUntil time.Time `json:"missing_until,omitzero"`
 }
 

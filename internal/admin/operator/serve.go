@@ -116,7 +116,7 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	options.Logger.Info("operator service started", "join_address", addresses.Join, "metrics_address", addresses.GetMetricsAddress())
 	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), desk.AddObserver(daemon.Options{
 		Logger: options.Logger, SendOffer: server.addDirectoryOffer, ObserveStatus: server.monitor.observeStatus,
-		RosterFileChanges: server.rosterFileChanges, RecordPortSurvey: server.health.recordPortSurvey,
+		RosterFileChanges: server.rosterFileChanges, RecordPortSurvey: server.health.recordPortSurvey, FetchNameCertificate: server.certifyOwnName,
 	}, server.surveyDirectories))
 	if nodeErr != nil && state.newest == nil && state.network.Serial != 0 {
 		nodeErr = fmt.Errorf("%w: %w", errRosterLost, nodeErr)

@@ -85,6 +85,7 @@ func newAuthenticator(apiToken, sessionDirectory string) *authenticator {
 		tokens:      &tokenTable{directory: filepath.Join(sessionDirectory, tokenDirectoryName), prefix: apitls.GetTokenPrefix(apiToken)},
 		sessions:    newSessionTable(sessionDirectory), unusedCodes: map[string]loginCode{},
 	}
+	_ = auth.tokens.loadLocked()                                            // No request has begun. The first one repeats a failed read.
 	block, _ := aes.NewCipher(computeMAC(auth.tokenDigest[:], "grant", "")) // All sizes are valid constants.
 	auth.grantCipher, _ = cipher.NewGCMWithRandomNonce(block)
 	return auth

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"sync"
 
 	"treecast/internal/core/recent"
@@ -46,7 +47,8 @@ func (cache *batchCache) readBatch(log LogReader, after string) (entryBatch, err
 		return batch, nil
 	}
 	batch, err := readBatch(log, after)
-	if len(batch.entries) > 0 {
+	// An annotation changes with later entries, and a gap can end.
+	if len(batch.entries) > 0 && !slices.ContainsFunc(batch.entries, func(entry store.Entry) bool { return entry.Annotation != nil || entry.Gap != nil }) {
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
 		cache.batchByCursor.Capacity = batchCacheCapacity

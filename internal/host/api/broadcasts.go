@@ -50,9 +50,7 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 		return err
 	}
 	converted := convertReceipt(receipt)
-	if draft != nil && receipt.State == outbox.StateRefused {
-		draft.ReleaseReservation()
-	} else if draft != nil {
+	if draft != nil {
 		draft.CompleteReceipt(&converted)
 	}
 	switch receipt.State {

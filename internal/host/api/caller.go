@@ -74,6 +74,14 @@ func (c caller) newContext(parent context.Context) (ctx context.Context, release
 	return ctx, func() { stop(); cancel() }
 }
 
+// CheckCaller returns an error if the token of the request with ctx has been revoked, even after ctx has ended.
+func CheckCaller(ctx context.Context) error {
+	if getCaller(ctx).isRevoked() {
+		return errTokenRevoked
+	}
+	return nil
+}
+
 func getCaller(ctx context.Context) caller {
 	found, _ := ctx.Value(callerContextKey{}).(caller)
 	return found

@@ -74,7 +74,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodGet, "/v1/channels", accessSend, nil, handler.serveChannelList},
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSend, nil, handler.serveChannelClosure},
 		{http.MethodGet, "/v1/messages", accessRead, appendFilterParameters("after", "limit", "until", "gaps_only"), handler.servePage},
-		{http.MethodGet, streamPath, accessRead, append(appendFilterParameters("after"), "all_amendments"), handler.serveStream},
+		{http.MethodGet, streamPath, accessRead, append(appendFilterParameters("after"), "all_amendments", "lastEventId"), handler.serveStream},
 		{http.MethodGet, "/v1/messages/search", accessRead, appendFilterParameters("until", "reorder_until", "limit"), handler.serveSearch},
 		{http.MethodGet, messagePathPrefix + "{id}", accessRead, nil, handler.serveMessage},
 		{http.MethodGet, "/v1/pins", accessRead, nil, handler.servePinList},

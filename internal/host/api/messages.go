@@ -77,7 +77,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Content-Type", "application/json")
 	var encoder entryEncoder
 	buffer := []byte(`{"messages":[`)
-	entryCount, listedCount := 0, 0
+	entryCount, listedCount, isShortened := 0, 0, false
 	for len(entries) > 0 {
 		for _, entry := range mergeSkips(entries) {
 			if (entry.Gap != nil || !isGapsOnly) && filter.matchesEntry(entry) {
@@ -90,7 +90,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 		}
 		// An error only shortens this page; the request for the next one reports it.
 		nextEntries, nextCursor, err := handler.readEntries(cursor, until, min(limit-entryCount, batchEntryCount))
-		if err != nil || len(nextEntries) == 0 || handler.auth.checkAccess(request, accessRead) != nil {
+		if isShortened = cmp.Or(err, handler.auth.checkAccess(request, accessRead)) != nil; isShortened || len(nextEntries) == 0 {
 			break
 		}
 		if !writeBatch(writer, buffer) {
@@ -100,7 +100,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 		entries, cursor, buffer = nextEntries, nextCursor, buffer[:0]
 	}
 	buffer = append(append(buffer, "\n],\"next_cursor\":\""...), cursor...)
-	if buffer = append(buffer, '"'); entryCount >= limit && listedCount < entryCount {
+	if buffer = append(buffer, '"'); isShortened || entryCount >= limit && listedCount < entryCount {
 		buffer = append(buffer, `,"has_more":true`...)
 	}
 	writeBatch(writer, append(buffer, "}\n"...))
@@ -153,8 +153,8 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	// A reconnecting client repeats its first URL, so the header has priority.
-	after := cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("after"))
+	// A reconnecting client repeats its first URL, so the header has priority. Some libraries send that as a parameter.
+	after := cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("lastEventId"), query.Get("after"))
 	batch, err := readBatch(handler.log, after)
 	if err != nil {
 		return err
@@ -178,7 +178,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 			after = batch.entries[len(batch.entries)-1].Cursor
 		}
 		// The log hides replies, which a retention gap counts too.
-		hasSkippedEntries = hasSkippedEntries || !filter.isEmpty() && store.CompareCursors(batch.nextCursor, after) > 0
+		hasSkippedEntries = hasSkippedEntries || store.CompareCursors(batch.nextCursor, after) > 0
 		after = batch.nextCursor
 		if len(entries) > 0 || !time.Now().Before(keepAliveTime) {
 			idleText := ": keep-alive\n\n"

@@ -6,8 +6,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-
-	"treecast/internal/core/node"
 )
 
 // MetricType is a type of the Prometheus text format.
@@ -40,10 +38,7 @@ func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.R
 // appendStatusMetrics omits PendingCount: metrics are stored elsewhere for a long
 // time, and must not show that this node has sent something.
 func appendStatusMetrics(buffer []byte, health Status) []byte {
-	for _, warning := range health.Warnings {
-		// Otherwise the time from a start to readiness would show an open channel.
-		health.IsReady = health.IsReady || warning.Code == node.WarningCheckingChannels
-	}
+	health = omitChannelCheck(health)
 	status := convertStatus(health)
 	for _, gauge := range []struct {
 		name, help string

@@ -159,6 +159,7 @@ paths:
         - $ref: "#/components/parameters/Tag"
         - $ref: "#/components/parameters/Watch"
         - {name: all_amendments, in: query, schema: {type: boolean}, description: "Also send the amendments that do not match, with is_unmatched."}
+        - {name: lastEventId, in: query, schema: {type: string}, description: Stands for the header Last-Event-ID.}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Takes priority over after.}
       responses:
         "200":
@@ -468,6 +469,7 @@ components:
         state: {type: string, enum: [pending, accepted, failed, cancelled]}
         revision: {type: integer, minimum: 1, description: "Orders the corrections and retractions of one tip. Only the answer to a submission has it."}
         linked_count: {type: integer, minimum: 1, description: "The broadcasts that have spent the leak budget of the secret's tip. Only the answer to a submission has it."}
+        is_tip_unknown: {type: boolean, description: "Present if the node has no tip with the secret of this answer or amendment, so that may be mistyped. Only the answer to a submission has it."}
         has_spread: {type: boolean, description: "Present if gossip carries the pending broadcast, which then awaits only the directories."}
         tag: {$ref: "#/components/schemas/Digest"}
         sequence: {type: integer, minimum: 1}
@@ -534,11 +536,11 @@ components:
         is_unmatched: {type: boolean, description: Present in an amendment that passes the filter only by all_amendments or because the node lacks its tip.}
         status: {type: string, enum: [corrected, retracted], description: Present in an amended tip and in a superseded correction.}
         amendment:
-          description: The retraction, or else the latest correction. Present with status.
+          description: The retraction, or else the latest correction. Present with status. Its members are empty while the node cannot read that retraction.
           type: object
           additionalProperties: false
           required: [id, payload]
-          properties: {id: {$ref: "#/components/schemas/Digest"}, payload: {type: string, format: byte}}
+          properties: {id: {type: string, pattern: "^([0-9a-f]{64})?$"}, payload: {type: string, format: byte}}
         gap:
           type: object
           additionalProperties: false

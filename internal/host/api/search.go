@@ -34,7 +34,7 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	}
 	filter.omitsUnknownTips = true
 	var encoder entryEncoder
-	var results []store.Entry
+	var results searchResults
 	buffer, scannedSize := []byte(`{"messages":[`), 0
 	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), store.Search{
 		Until:         query.Get("until"),
@@ -50,15 +50,15 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 		},
 		Visit: func(entry store.Entry) bool {
 			if filter.matchesEntry(entry) {
-				results = appendSearchResult(results, entry)
+				results.addEntry(entry)
 			}
-			return len(results) < limit && scannedSize < maxScannedSize
+			return results.count < limit && results.skipCount < maxSkipsPerSearch && scannedSize < maxScannedSize
 		},
 	})
 	if err != nil {
 		return err
 	}
-	for index, entry := range results {
+	for index, entry := range results.entries {
 		buffer = encoder.appendListItem(buffer, entry, index)
 	}
 	writer.Header().Set("Content-Type", "application/json")

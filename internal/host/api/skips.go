@@ -27,15 +27,35 @@ func mergeSkips(entries []store.Entry) (merged []store.Entry) {
 	return merged
 }
 
-// appendSearchResult keeps all skips in the entry of the first one, so that they displace no matches.
-func appendSearchResult(results []store.Entry, entry store.Entry) []store.Entry {
-	for index := 0; isSkip(entry) && index < len(results); index++ {
-		if isSkip(results[index]) {
-			results[index].SkippedIDs = append(results[index].SkippedIDs, entry.SkippedIDs...)
-			return results
-		}
+const (
+	// maxSkipsPerEntry keeps an entry's line within the 64 KiB that package client reads.
+	maxSkipsPerEntry = 512
+	// maxSkipsPerSearch bounds the IDs of one response to about 1 MiB.
+	maxSkipsPerSearch = 1 << 14
+)
+
+// searchResults keeps the skips in few entries that count as one, so that they displace no matches.
+type searchResults struct {
+	entries []store.Entry
+	// count is what the request's limit applies to.
+	count, skipCount int
+	// skipIndex is that of the entry with the last skip.
+	skipIndex int
+}
+
+func (results *searchResults) addEntry(entry store.Entry) {
+	if !isSkip(entry) || results.skipCount == 0 {
+		results.count++
 	}
-	return append(results, entry)
+	if isSkip(entry) {
+		if results.skipCount++; (results.skipCount-1)%maxSkipsPerEntry > 0 {
+			merged := &results.entries[results.skipIndex]
+			merged.SkippedIDs = append(merged.SkippedIDs, entry.SkippedIDs...)
+			return
+		}
+		results.skipIndex = len(results.entries)
+	}
+	results.entries = append(results.entries, entry)
 }
 
 func convertSkips(ids []message.ID) *client.Gap {

@@ -9,6 +9,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/counter"
+	"treecast/internal/core/node"
 	"treecast/internal/format/clock"
 )
 
@@ -17,11 +18,14 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	reader := getCaller(request.Context())
+	if reader.token != nil {
+		status = omitChannelCheck(status)
+	}
 	converted := convertStatus(status)
 	converted.HistoryCursor, converted.EndCursor = handler.log.HistoryCursor(), handler.log.EndCursor()
 	converted.IdempotencyStamp = newStamp(converted.EndCursor, handler.log.OutboxGeneration(), status).String()
 	// The count and the warnings about broadcasts would show when another token's holder sends.
-	reader := getCaller(request.Context())
 	if reader.token != nil {
 		converted.PendingCount, converted.Scopes = 0, reader.token.Scopes
 	}
@@ -30,6 +34,14 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 	}
 	writeJSON(writer, http.StatusOK, converted)
 	return nil
+}
+
+// omitChannelCheck returns the status of a node without channels. The time from a start to readiness would show an open one.
+func omitChannelCheck(status Status) Status {
+	warningCount := len(status.Warnings)
+	status.Warnings = slices.DeleteFunc(slices.Clone(status.Warnings), func(warning node.Warning) bool { return warning.Code == node.WarningCheckingChannels })
+	status.IsReady = status.IsReady || len(status.Warnings) < warningCount
+	return status
 }
 
 func convertStatus(status Status) client.Status {

@@ -75,7 +75,9 @@ func TestTokenAndItsSessionsEndOnlyByRevocationOrANewAPIToken(t *testing.T) {
 		checked.checkAccess(t, description+", session", "GET /v1/status", session, expectedStatus)
 	}
 	checkBoth("restarted node", newHandlerFixture(testToken, directory), 200)
-	checkBoth("changed api_token", newHandlerFixture(testToken+"0", directory), 401)
+	copied := t.TempDir() // A start with another api_token removes the tokens.
+	requireNoError(t, os.CopyFS(copied, os.DirFS(directory)))
+	checkBoth("changed api_token", newHandlerFixture(testToken+"0", copied), 401)
 	desk.checkAccess(t, "reader's session", "POST /v1/broadcasts", session, 403)
 	desk.checkAccess(t, "session without its grant", "GET /v1/status", strings.Replace(session, "-"+parseClaims(session).grant, "", 1), 401)
 	desk.checkAccess(t, "api_token's session", "GET /v1/tokens", desk.createSessionOf(t, testToken), 401)

@@ -82,9 +82,13 @@ func (table *tokenTable) loadLocked() error {
 			return fmt.Errorf("read the tokens: %w", err)
 		}
 		var stored tokenFile
-		if json.Unmarshal(content, &stored) == nil && stored.Prefix == table.prefix {
+		switch {
+		case json.Unmarshal(content, &stored) != nil:
+		case stored.Prefix == table.prefix:
 			record := newTokenRecord(stored.NamedToken, [sha256.Size]byte(digest))
 			records[record.digest] = record
+		default: // A change of api_token has revoked it, which the return of the earlier one must not undo.
+			_ = store.RemoveFile(filepath.Join(table.directory, file.Name())) // The next start repeats it.
 		}
 	}
 	table.recordsByDigest = records

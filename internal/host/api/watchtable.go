@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"treecast/client"
+	"treecast/internal/core/recent"
 	"treecast/internal/host/query"
 	"treecast/internal/host/store"
 )
@@ -29,10 +30,34 @@ type parsedWatch struct {
 	store.Watch
 	query query.Query
 
-	// newCount and hasGap describe the entries from SeenCursor to countedCursor. watchTable.mutex guards all three.
+	// newCount and hasGap describe the entries from SeenCursor to countedCursor. watchTable.mutex guards them and the following fields.
 	countedCursor string
 	newCount      uint64
 	hasGap        bool
+	// earlyCounts has, by author key, the amendments that count once their tip arrives and matches.
+	earlyCounts recent.Map[string, uint64]
+}
+
+// maxEarlyAuthorCount is the least number of authors whose early amendments a watch remembers.
+const maxEarlyAuthorCount = 1024
+
+// countMessage takes an entry that follows countedCursor, with its document.
+func (watch *parsedWatch) countMessage(entry store.Entry, document *query.Document) {
+	annotation := cmp.Or(entry.Annotation, &store.Annotation{})
+	earlyCount, _ := watch.earlyCounts.Get(annotation.AuthorKey)
+	switch {
+	case watch.query.MatchesDocument(document):
+		if watch.newCount++; annotation.AcceptsReplies && earlyCount > 0 {
+			watch.newCount += earlyCount
+			watch.earlyCounts.Set(annotation.AuthorKey, 0)
+		}
+	case !isAmendment(entry):
+	case annotation.TipID == "":
+		watch.earlyCounts.Capacity = maxEarlyAuthorCount
+		watch.earlyCounts.Set(annotation.AuthorKey, earlyCount+1)
+	case watch.query.MatchesPayload(annotation.TipText):
+		watch.newCount++
+	}
 }
 
 // watchTable counts matches only on request, so a node's work on a delivery does not depend on its watches.
@@ -156,8 +181,8 @@ func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err e
 			case !isNew:
 			case entry.Gap != nil: // Any member can cause a gap in a channel of its own.
 				watch.hasGap = watch.hasGap || !entry.Gap.Missed.HasTag()
-			case watch.query.MatchesDocument(documents[index]), isAmendment(entry) && entry.Annotation.TipID != "" && watch.query.MatchesPayload(entry.Annotation.TipText):
-				watch.newCount++
+			default:
+				watch.countMessage(entry, documents[index])
 			}
 		}
 		watch.countedCursor = nextCursor

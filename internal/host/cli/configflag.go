@@ -57,8 +57,11 @@ func (flag ConfigFlag) loadClientSettings() (settings config.Node, err error) {
 		}
 	}
 	if hasToken {
-		if settings.APIToken = strings.TrimSpace(token); settings.APIToken == "" {
+		if settings.APIToken = strings.TrimSpace(strings.TrimPrefix(token, "\uFEFF")); settings.APIToken == "" {
 			return settings, fmt.Errorf("%s is empty; unset it to use the configuration's api_token", tokenVariable)
+		}
+		if index := strings.IndexFunc(settings.APIToken, func(character rune) bool { return character < ' ' || character > '~' }); index >= 0 {
+			return settings, fmt.Errorf("%s has the character %U; expected only ASCII characters", tokenVariable, []rune(settings.APIToken[index:])[0])
 		}
 	}
 	if hasAddress {

@@ -24,6 +24,9 @@ func (flag TipSecretFlag) broadcastAsAuthor(flags *BroadcastFlags, text *string,
 	if file.isForQuestion {
 		return fmt.Errorf(`%s has the secret of a question; expected the file that "send --secret-file" has written`, file.path)
 	}
+	if file.isRetracted && submission.Kind == client.KindCorrection {
+		return &client.Error{Code: client.CodeTipRetracted, Message: file.path + " records that the tip is retracted"}
+	}
 	if text != nil || submission.Kind != client.KindRetraction {
 		if submission.Payload, err = readPayload(text); err != nil {
 			return err
@@ -82,8 +85,9 @@ type retractCommand struct {
 
 // Run cancels a tip that has not left and has no other amendment, because a retraction would still publish it.
 func (command *retractCommand) Run() error {
-	if file, _ := readSecretFile(command.SecretFile); file.tipID != "" && file.linkedCount == 1 { // broadcastAsAuthor reports the error.
+	if file, _ := readSecretFile(command.SecretFile); file.tipID != "" && !file.hasLinked && file.lastRevision == 0 { // broadcastAsAuthor reports the error.
 		if receipt, err := command.cancelBroadcast(file.tipID); err == nil {
+			file.recordRetraction()
 			command.printReceipt(client.Submission{}, receipt)
 			return nil
 		}
@@ -128,6 +132,9 @@ func (command *repliesCommand) Run() error {
 		return err
 	}
 	catchUpErr := waitForCatchUp(nodeClient)
+	if err := file.checkTip(context.Background(), nodeClient); err != nil {
+		return err
+	}
 	list, err := nodeClient.ListReplies(context.Background(), file.secret, command.After)
 	if !list.MissingUntil.IsZero() {
 		fmt.Fprintf(os.Stderr, "This desk's log has a gap, so it may lack replies from before %s. Another desk may have them.\n", list.MissingUntil.Format(time.RFC3339))
@@ -166,7 +173,7 @@ func describeAnnotation(entry client.Entry) (text string) {
 		text = fmt.Sprintf(" [accepts replies to %s]", entry.ID)
 	}
 	if entry.Amendment != nil {
-		text = fmt.Sprintf(" [%s by %s]", entry.Status, entry.Amendment.ID) + text
+		text = fmt.Sprintf(" [%s by %s]", entry.Status, cmp.Or(entry.Amendment.ID, "an unreadable entry")) + text
 	}
 	return text
 }

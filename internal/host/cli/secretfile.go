@@ -2,40 +2,53 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
+	"time"
 	"unicode/utf8"
 
 	"treecast/client"
+	"treecast/internal/host/conversation"
 	"treecast/internal/host/store"
 )
 
 const (
 	maxSecretFileSize = 1 << 20
+	// tipCheckTimeout keeps the node's scan at a start from delaying a retraction further.
+	tipCheckTimeout = 5 * time.Second
 	// questionLabel is a line of each file that "reply" has created.
 	questionLabel = "secret_kind question"
+	// retractedLabel is a line of the file of a tip that is retracted or cancelled.
+	retractedLabel = "tip_status retracted"
 )
 
-var secretFileItem = regexp.MustCompile(`(` + secretPattern.String() + `)\b|tip_id ([0-9a-f]{64})|(linked_count|last_revision) ([0-9]{1,9})`)
+var secretFileItem = regexp.MustCompile(`(` + secretPattern.String() + `)\b|tip_id ([0-9a-f]{64})|(linked_count|last_revision) ([0-9]{1,9})|secret_checksum ([0-9a-fA-F]{8})`)
 
 // secretFile has a secret, and lines that later commands append. No write can therefore lose the secret.
 type secretFile struct {
-	path          string
-	secret        client.Secret
-	tipID         string
-	linkedCount   int
-	lastRevision  int
+	path         string
+	secret       client.Secret
+	tipID        string
+	linkedCount  int
+	lastRevision int
+	// hasLinked: the file records an answer or an amendment.
+	hasLinked     bool
 	isForQuestion bool
+	isRetracted   bool
 	// isNew: this process has created the file.
 	isNew bool
 }
 
 func parseSecretFile(content []byte) (file secretFile, err error) {
+	var checksum string
 	for _, item := range secretFileItem.FindAllStringSubmatch(string(content), -1) {
 		switch count, _ := strconv.Atoi(item[4]); {
 		case item[1] != "" && file.secret != "":
@@ -44,19 +57,44 @@ func parseSecretFile(content []byte) (file secretFile, err error) {
 			file.secret = client.Secret(item[1])
 		case item[2] != "":
 			file.tipID = item[2]
+		case item[5] != "":
+			checksum = item[5]
 		case item[3] == "last_revision":
 			file.lastRevision = max(file.lastRevision, count)
 		default:
+			file.hasLinked = file.hasLinked || file.linkedCount > 0
 			file.linkedCount = max(file.linkedCount, count)
 		}
 	}
 	file.isForQuestion = file.tipID == "" && bytes.Contains(content, []byte(questionLabel))
+	file.isRetracted = bytes.Contains(content, []byte(retractedLabel))
 	if file.secret == "" && !utf8.Valid(content) {
 		err = errors.New("it is not UTF-8; save it in that encoding")
 	} else if file.secret == "" {
 		err = fmt.Errorf("it has no secret; expected %q and 64 hexadecimal digits", client.SecretPrefix)
+	} else if checksum != "" && !strings.EqualFold(checksum, computeChecksum(file.secret)) {
+		err = errors.New("its secret does not match its secret_checksum; one of them is mistyped")
 	}
 	return file, err
+}
+
+func computeChecksum(secret client.Secret) string {
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(strings.ToLower(string(secret)))))
+}
+
+// checkTip refuses a secret that contradicts the tip that the file names, if the node shows that tip.
+func (file secretFile) checkTip(ctx context.Context, nodeClient *client.Client) error {
+	if file.tipID == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tipCheckTimeout)
+	defer cancel()
+	tip, err := nodeClient.GetMessage(ctx, file.tipID)
+	secret, _ := conversation.ParseSecret(file.secret) // parseSecretFile has matched its pattern.
+	if err == nil && tip.AuthorKey != secret.FormatAuthorKey() {
+		return fmt.Errorf("the secret in %s is not that of the tip %s, which the file names; look for a mistyped digit", file.path, file.tipID)
+	}
+	return nil // No failure of the lookup may block a retraction.
 }
 
 func readSecretFile(path string) (file secretFile, err error) {
@@ -93,7 +131,7 @@ func createSecretFile(path, suffix string, mayExist bool) (secretFile, error) {
 	case err != nil:
 		return file, err
 	}
-	if err := errors.Join(writeLines(output, string(file.secret)+"\n"+suffix), store.SyncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(writeLines(output, string(file.secret)+"\nsecret_checksum "+computeChecksum(file.secret)+"\n"+suffix), store.SyncDirectory(filepath.Dir(path))); err != nil {
 		return file, errors.Join(err, os.Remove(path))
 	}
 	return file, nil
@@ -109,7 +147,7 @@ func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, s
 	if submissionErr != nil && file.isNew && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
 		_ = os.Remove(file.path) // The next command reports a file that remains.
 	}
-	if receipt.LinkedCount <= file.linkedCount {
+	if receipt.LinkedCount <= file.linkedCount && receipt.Revision <= file.lastRevision {
 		return
 	}
 	lines := fmt.Sprintf("\nlinked_count %d\n", receipt.LinkedCount)
@@ -119,11 +157,22 @@ func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, s
 	if kind == "" {
 		lines += "tip_id " + receipt.ID + "\n"
 	}
-	output, err := os.OpenFile(file.path, os.O_WRONLY|os.O_APPEND, 0)
-	if err == nil {
-		err = writeLines(output, lines)
-	}
-	if err != nil {
+	if err := file.appendLines(lines); err != nil {
 		printRisk(fmt.Sprintf("this broadcast counts against the tip's leak budget only while desks store it: %v", err))
 	}
+}
+
+// recordRetraction keeps later commands from correcting the tip at a desk that has never had its retraction.
+func (file secretFile) recordRetraction() {
+	if err := file.appendLines("\n" + retractedLabel + "\n"); err != nil {
+		printRisk(fmt.Sprintf("the secret's file does not record the retraction: %v", err))
+	}
+}
+
+func (file secretFile) appendLines(lines string) error {
+	output, err := os.OpenFile(file.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return writeLines(output, lines)
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -20,4 +22,31 @@ func FuzzSecretFile(f *testing.F) {
 			t.Errorf("the secret is %q", file.secret)
 		}
 	})
+}
+
+func TestMistypedCopyOfANewSecretFileIsRefused(t *testing.T) {
+	file, err := createSecretFile(filepath.Join(t.TempDir(), "secret"), "", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	content, _ := os.ReadFile(file.path)
+	if _, err := parseSecretFile(content); err != nil {
+		t.Errorf("the file is refused: %v", err)
+	}
+	mistyped := strings.Replace(string(content), string(file.secret), string(client.NewSecret()), 1)
+	if _, err := parseSecretFile([]byte(mistyped)); err == nil {
+		t.Error("a file with another secret is accepted")
+	}
+}
+
+func TestTokenVariableMayHaveAByteOrderMark(t *testing.T) {
+	t.Setenv(addressVariable, "127.0.0.1:1")
+	t.Setenv(tokenVariable, "\ufefftoken\r\n")
+	if settings, err := (ConfigFlag{}).loadClientSettings(); err != nil || settings.APIToken != "token" {
+		t.Errorf("the token is %q with the error %v", settings.APIToken, err)
+	}
+	t.Setenv(tokenVariable, "to\u200bken")
+	if _, err := (ConfigFlag{}).loadClientSettings(); err == nil || !strings.Contains(err.Error(), tokenVariable+" has the character U+200B") {
+		t.Errorf("an invisible character gave the error %v", err)
+	}
 }

@@ -111,10 +111,16 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	var receipt client.Receipt
 	nodeClient, err := command.newClient()
 	if err == nil {
+		err = file.checkTip(storeCtx, nodeClient)
+	}
+	if err == nil {
 		receipt, err = command.storeSubmission(storeCtx, nodeClient, submission, listPayloadRisks(submission.Payload, text))
 	}
 	if file.recordOutcome(submission.Kind, receipt, err); err != nil {
 		return err
+	}
+	if receipt.IsTipUnknown {
+		printRisk(fmt.Sprintf("this desk has no tip with the secret in %s; if that is mistyped, the %s has no effect", file.path, submission.Kind))
 	}
 	if receipt.Sequence > 1 {
 		printRisk(fmt.Sprintf("the channel %q is in use, so readers can link this broadcast to its %d earlier ones; "+
@@ -122,6 +128,9 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	}
 	if receipt, err = nodeClient.WaitUntilFinal(waitCtx, receipt); err != nil {
 		return err
+	}
+	if submission.Kind == client.KindRetraction && receipt.State == client.StateAccepted {
+		file.recordRetraction()
 	}
 	command.printReceipt(submission, receipt)
 	switch receipt.State {

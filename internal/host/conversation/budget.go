@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/subtle"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/store"
 )
 
 // A tip, its channel and their answers and amendments share one leak budget, of which the channel has a fixed part. The nth answer or amendment
@@ -15,13 +17,22 @@ import (
 // maxMarkerNumber bounds the lookups of one count, and so a budget, whatever max_channel_length is.
 const maxMarkerNumber = 256
 
+// The archive has the latest markers and accounts that retention has removed, in 2.6 MiB.
+const maxArchivedMarkerCount, maxArchivedAccountCount = 1 << 16, 1 << 14
+
 type (
 	budgetKey [keySize]byte
 	marker    [16]byte
 )
 
-func (key budgetKey) deriveMarker(number int) marker {
-	return marker(deriveBytes(key, "marker "+strconv.Itoa(number), len(marker{})))
+// deriveMarker takes the sequence of the tip in an anonymous channel, and otherwise 0. Two tips
+// of a channel therefore never share a marker, which would link an answer to an amendment.
+func (key budgetKey) deriveMarker(number int, sequence uint32) marker {
+	label := "marker " + strconv.Itoa(number)
+	if sequence > 1 {
+		label += " " + strconv.Itoa(int(sequence))
+	}
+	return marker(deriveBytes(key, label, len(marker{})))
 }
 
 // deriveBudgetKey takes a channel's key, or the author's secret at a desk that lacks the tip.
@@ -62,26 +73,114 @@ func (secret Secret) applyMask(input, messageKey []byte, sequence uint32) (outpu
 	return output
 }
 
-// budget is what the log shows of one secret's tip. It has only fallbackKey if the desk lacks that tip.
+func newMaskedAccount(tip *frame, messageKey []byte, sequence uint32) store.MaskedAccount {
+	return store.MaskedAccount{Author: tip.author, MessageKey: [keySize]byte(messageKey), Sequence: sequence, Masked: tip.tip.MaskedAccount}
+}
+
+// archivedBudgets is immutable.
+type archivedBudgets struct {
+	store.ArchivedBudgets
+	hasMarker map[marker]bool
+}
+
+func newArchivedBudgets(stored store.ArchivedBudgets) *archivedBudgets {
+	budgets := &archivedBudgets{stored, make(map[marker]bool, len(stored.Markers))}
+	for _, archived := range stored.Markers {
+		budgets.hasMarker[archived] = true
+	}
+	return budgets
+}
+
+// archiveBudgets lets the tips of one channel count each other's answers and amendments beyond retention. The caller holds retainMutex.
+func (log *Log) archiveBudgets(added store.ArchivedBudgets) {
+	if len(added.Markers)+len(added.Accounts) == 0 {
+		return
+	}
+	previous := log.archivedBudgets.Load()
+	markers, accounts := slices.Concat(previous.Markers, added.Markers), slices.Concat(previous.Accounts, added.Accounts)
+	budgets := newArchivedBudgets(store.ArchivedBudgets{
+		Markers: markers[max(len(markers)-maxArchivedMarkerCount, 0):], Accounts: accounts[max(len(accounts)-maxArchivedAccountCount, 0):],
+	})
+	log.WriteArchivedBudgets(budgets.ArchivedBudgets)
+	log.archivedBudgets.Store(budgets)
+}
+
+// budget is what the desk knows of one secret's tip. It has only fallbackKey if the desk has never had that tip.
 type budget struct {
 	account
 	// channelLength is what the tip and its channel count for.
 	channelLength int
-	fallbackKey   budgetKey
+	// sequence is the argument of deriveMarker.
+	sequence    uint32
+	fallbackKey budgetKey
+	// isArchived: retention has removed the tip, and the archive may have lost its markers.
+	isArchived bool
 }
 
-func (log *Log) readBudget(secret Secret) (budget, error) {
-	found := budget{fallbackKey: deriveBudgetKey(secret)}
-	tip, err := log.findTip(secret.deriveAuthor())
-	if tip == nil {
-		return found, err
+// readBudget looks for the tip in the order in which it moves: from the outbox to the log, and then to the archive.
+func (log *Log) readBudget(ctx context.Context, secret Secret) (found budget, err error) {
+	found.fallbackKey = deriveBudgetKey(secret)
+	var masked store.MaskedAccount
+	author := secret.deriveAuthor()
+	log.mutex.Lock()
+	if reserved := log.index.reservations[reservationKey{kind: frameTip, author: author}]; reserved != nil {
+		masked = reserved.account
 	}
-	encoded := secret.applyMask(tip.tip.MaskedAccount[:], tip.Message.PublicKey(), tip.Message.Sequence())
+	log.mutex.Unlock()
+	if err = log.updateIndex(ctx); err == nil && masked.Sequence == 0 {
+		var tip *framedEntry
+		if tip, err = log.findTip(author); tip != nil {
+			masked = newMaskedAccount(tip.frame, tip.Message.PublicKey(), tip.Message.Sequence())
+			found.isArchived = tip == log.getCopies().tips[author]
+		}
+	}
+	if masked.Sequence == 0 {
+		accounts := log.archivedBudgets.Load().Accounts
+		index := slices.IndexFunc(accounts, func(archived store.MaskedAccount) bool { return archived.Author == author })
+		if index < 0 {
+			return found, err
+		}
+		masked, found.isArchived = accounts[index], true
+	}
+	encoded := secret.applyMask(masked.Masked[:], masked.MessageKey[:], masked.Sequence)
 	found.account, found.channelLength = account{channelKind(encoded[0]), budgetKey(encoded[1:])}, 1
 	if found.channelKind == channelAnonymous {
-		found.channelLength = log.getChannelPart()
+		found.channelLength, found.sequence = log.getChannelPart(), masked.Sequence
 	}
 	return found, err
+}
+
+// deriveMarker returns the marker of the broadcast with which the tip has linkedCount. One that no desk has to count is
+// random, because its number could repeat.
+func (b budget) deriveMarker(linkedCount, limit int) marker {
+	switch {
+	case linkedCount > limit || b.channelKind == channelUnlimited:
+		return deriveBudgetKey(drawSecret()).deriveMarker(0, 0)
+	case b.channelLength == 0:
+		return b.fallbackKey.deriveMarker(linkedCount, 0)
+	}
+	return b.key.deriveMarker(linkedCount-b.channelLength, b.sequence)
+}
+
+// numberedMarker shows that a tip has at least linkedCount broadcasts.
+type numberedMarker struct {
+	marker
+	linkedCount int
+}
+
+// listMarkers returns the markers that count for the tip. channelLimit is the highest sequence of an anonymous channel.
+func (b budget) listMarkers(limit, channelLimit int) (markers []numberedMarker) {
+	lastSequence := uint32(1)
+	if b.channelKind == channelAnonymous {
+		lastSequence = max(b.sequence, uint32(min(channelLimit, maxMarkerNumber)))
+	}
+	for count := 1; count <= limit; count++ {
+		markers = append(markers, numberedMarker{b.fallbackKey.deriveMarker(count, 0), count})
+		for sequence := uint32(1); b.channelLength > 0 && count > b.channelLength && sequence <= lastSequence; sequence++ {
+			markers = append(markers, numberedMarker{b.key.deriveMarker(count-b.channelLength, sequence), count})
+		}
+	}
+	return markers
 }
 
 // getLimit returns the most broadcasts that may be linked to a tip.
@@ -97,19 +196,12 @@ func (log *Log) getChannelPart() int {
 // markerTest reports whether a marker is in use.
 type markerTest func(marker) bool
 
-// isMarkerRecent is the markerTest for the core. The caller holds Log.mutex.
-func (index *index) isMarkerRecent(tested marker) bool {
-	_, isPending := index.pendingMarkers[tested]
-	_, isRecent := index.recentMarkers.Get(tested)
-	return isPending || isRecent
-}
-
-// countLogged applies count to the markers of the log. If that fails, it uses those that are indexed so far.
+// countLogged applies count to the markers of the log and the archive. If that fails, it uses those that are indexed so far.
 func (log *Log) countLogged(ctx context.Context, count func(markerTest) int) (result int, err error) {
 	readCount := func() error {
 		result = count(func(tested marker) bool {
 			logged, _ := log.index.getRank(keyMarker, tested[:]) // table.Err has the error.
-			return logged != rank{}
+			return logged != rank{} || log.archivedBudgets.Load().hasMarker[tested]
 		})
 		return log.index.table.Err()
 	}
@@ -119,22 +211,13 @@ func (log *Log) countLogged(ctx context.Context, count func(markerTest) int) (re
 	return result, err
 }
 
-// countMarkers returns the highest number up to limit whose marker is in use.
-func (key budgetKey) countMarkers(isUsed markerTest, limit int) int {
-	for number := min(limit, maxMarkerNumber); number > 0; number-- {
-		if isUsed(key.deriveMarker(number)) {
-			return number
-		}
-	}
-	return 0
-}
-
 // countLinked returns the number of broadcasts that are known to have spent the draft's budget.
 func (draft *Draft) countLinked(isUsed markerTest) int {
-	b := draft.budget
-	count := max(draft.loggedCount, b.fallbackKey.countMarkers(isUsed, draft.limit))
-	if b.channelLength > 0 {
-		count = max(count, b.channelLength+b.key.countMarkers(isUsed, draft.limit))
+	count := max(draft.loggedCount, draft.budget.channelLength)
+	for _, candidate := range slices.Backward(draft.markers) {
+		if candidate.linkedCount > count && isUsed(candidate.marker) {
+			return candidate.linkedCount
+		}
 	}
 	return count
 }

@@ -30,6 +30,8 @@ type fixture struct {
 	directory string
 	network   rostertest.Network
 	now       clock.Network
+	// retentionSize is that of the next reopenLog.
+	retentionSize int64
 }
 
 func checkNoError(t testing.TB, err error) {
@@ -51,7 +53,7 @@ func (f *fixture) reopenLog() {
 	if f.Log != nil {
 		checkNoError(f.t, f.Close())
 	}
-	stored, err := store.Open(f.directory, store.Options{CommitInterval: time.Millisecond, RetentionAge: time.Hour})
+	stored, err := store.Open(f.directory, store.Options{CommitInterval: time.Millisecond, RetentionAge: time.Hour, RetentionSize: f.retentionSize})
 	checkNoError(f.t, err)
 	f.Log = NewLog(stored, Desk{
 		GetRoster: func() *roster.Roster { return f.network.Roster }, Identity: f.network.Keys[1].Identity, CertificateFile: filepath.Join(f.directory, "name"),
@@ -193,8 +195,8 @@ func TestRetractionLastsAsLongAsItsTip(t *testing.T) {
 		f.checkAmendment(tip, retraction, client.StatusRetracted)
 	}
 	_, err := pinning.RemovePin(tip.ID())
-	if _, statErr := os.Stat(filepath.Join(pinning.directory, "amendments")); err != nil || !os.IsNotExist(statErr) {
-		t.Errorf("unpinning gave %v, and the file of amendments %v; expected none", err, statErr)
+	if _, statErr := os.Stat(filepath.Join(pinning.directory, "pins")); err != nil || !os.IsNotExist(statErr) {
+		t.Errorf("unpinning gave %v, and the file of the pins and their amendments %v; expected none", err, statErr)
 	}
 }
 
@@ -214,7 +216,7 @@ func TestImitatedFramesAreOrdinaryTips(t *testing.T) {
 	for name, payload := range map[string][]byte{
 		"copied tip":            tip.Payload(),
 		"copied question":       f.signRequest(Request{Kind: client.KindQuestion, To: tip.ID()}).Payload(),
-		"copied retraction":     f.signRequest(Request{Kind: client.KindRetraction, Secret: &secret}).Payload(),
+		"copied retraction":     newFixture(t).signRequest(Request{Kind: client.KindRetraction, Secret: &secret}).Payload(),
 		"without the secret":    signBody(secret, forger, channel),
 		"without a channel key": signBody(forger, forger, newChannel()),
 		"only the magic":        bytes.Repeat([]byte(frameMagic), message.MaxPayloadSize/len(frameMagic)),
@@ -380,7 +382,8 @@ func TestRepliesReportTheGapsAfterTheirTip(t *testing.T) {
 			t.Errorf("the list is %+v with the error %v; expected a gap: %t", list, err, expected)
 		}
 	}
-	desk.Store.Log().AppendGap(inbox.Gap{Until: desk.now}, desk.now)
+	desk.now = desk.now.Add(2 * time.Hour)
+	desk.Store.Log().AppendGap(inbox.Gap{Until: 1}, desk.now)
 	desk.deliverRequest(Request{Kind: client.KindTip, Secret: &secret})
 	checkGap(false)
 	desk.Store.Log().AppendGap(inbox.Gap{From: 1, Until: 2}, desk.now)

@@ -23,11 +23,10 @@ type Request struct {
 	Kind client.Kind
 	Text []byte
 	// Secret may be nil in a question.
-	Secret      *Secret
-	To          message.ID
-	IsSigned    bool
-	LinkedCount int
-	// LastRevision is that of the client until the draft has its own.
+	Secret       *Secret
+	To           message.ID
+	IsSigned     bool
+	LinkedCount  int
 	LastRevision int
 }
 
@@ -37,6 +36,8 @@ type Draft struct {
 	log    *Log
 	limit  int
 	budget budget
+	// markers has all that can have spent budget.
+	markers []numberedMarker
 	// slowBits is what counts as one broadcast. The core cannot ask for the roster.
 	slowBits float64
 	// isInChannel: the request names a channel.
@@ -46,13 +47,12 @@ type Draft struct {
 	recipientKey [keySize]byte
 	// tipAuthor is set for a question.
 	tipAuthor authorKey
-	// latest is the rank of the author's latest stored amendment.
+	// latest is the highest rank of the author's stored amendments.
 	latest rank
-	// loggedCount and loggedRevision are the spent budget and the highest revision that the index had before the core was called.
-	loggedCount    int
-	loggedRevision uint32
-	// release, if not nil, undoes the draft's reservation in the index.
-	release func()
+	// loggedCount is the spent budget that the index had before the core was called.
+	loggedCount int
+	// revision is 0 unless the draft has encoded an amendment.
+	revision uint32
 }
 
 // NewDraft makes submission send request. If the log refuses the request, submission.EncodePayload returns that error, so that
@@ -106,25 +106,20 @@ func (draft *Draft) readInputs(ctx context.Context) (err error) {
 
 func (draft *Draft) readHistory(ctx context.Context) error {
 	var countErr error
-	err, author := draft.readFrames(ctx), draft.Secret.deriveAuthor()
+	err := draft.readFrames(ctx)
+	draft.markers = draft.budget.listMarkers(draft.limit, int(draft.log.desk.GetRoster().GetChannelLimit()))
 	draft.loggedCount, countErr = draft.log.countLogged(ctx, draft.countLinked)
-	logged, rankErr := draft.log.index.getRank(keyAmendment, author[:]) // Its record may be unreadable.
-	draft.loggedRevision = logged.revision
-	return cmp.Or(err, countErr, rankErr)
+	return cmp.Or(err, countErr)
 }
 
 func (draft *Draft) readFrames(ctx context.Context) (err error) {
-	if err := draft.log.updateIndex(ctx); err != nil {
-		return err
+	var budgetErr error
+	if draft.budget, budgetErr = draft.log.readBudget(ctx, *draft.Secret); ctx.Err() != nil {
+		draft.latest, _ = draft.log.index.getRank(keyAmendment, new(draft.Secret.deriveAuthor())[:]) // It is what the scan has found so far.
+		return ctx.Err()
 	}
-	if draft.budget, err = draft.log.readBudget(*draft.Secret); err != nil {
-		return err
-	}
-	latest, err := draft.log.findAmendment(draft.Secret.deriveAuthor())
-	if latest != nil {
-		draft.latest = latest.getRank()
-	}
-	return err
+	_, draft.latest, err = draft.log.findAmendment(draft.Secret.deriveAuthor())
+	return cmp.Or(budgetErr, err)
 }
 
 func (draft *Draft) addressQuestion(ctx context.Context) error {
@@ -191,18 +186,27 @@ func (draft *Draft) encodePayload(channel outbox.Channel) (payload []byte, err e
 	} else {
 		author = *draft.Secret
 	}
-	switch f.kind = frameKinds[draft.Kind]; draft.Kind {
-	case client.KindQuestion:
-		f.linked.Marker = deriveBudgetKey(author).deriveMarker(0)
-	case client.KindTip:
+	log, sequence := draft.log, channel.Last.Sequence+1
+	f.kind, f.author = frameKinds[draft.Kind], author.deriveAuthor()
+	if draft.Kind == client.KindQuestion {
+		f.linked.Marker = deriveBudgetKey(author).deriveMarker(0, 0)
+		return f.encodePayload(author, channel), nil
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if draft.Kind == client.KindTip {
 		created := newAccount(channel)
 		f.tip.ReplyKey = [keySize]byte(author.deriveDecryptionKey(client.KindQuestion).PublicKey().Bytes())
-		f.tip.MaskedAccount = author.applyMask(append([]byte{byte(created.channelKind)}, created.key[:]...), messageKey, channel.Last.Sequence+1)
-		err = draft.reserveAuthor()
-	default:
+		f.tip.MaskedAccount = author.applyMask(append([]byte{byte(created.channelKind)}, created.key[:]...), messageKey, sequence)
+		err = draft.checkAuthor()
+	} else {
 		f.linked, err = draft.chargeBudget(float64(channel.SpentBits))
 	}
-	return f.encodePayload(author, channel), err
+	if err != nil {
+		return nil, err
+	}
+	log.index.lastEncoded = log.index.reserveFrame(&f, messageKey, sequence)
+	return f.encodePayload(author, channel), nil
 }
 
 var frameKinds = map[client.Kind]frameKind{

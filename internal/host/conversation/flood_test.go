@@ -76,9 +76,7 @@ func (f *fixture) indexFlood(count int) {
 	for serial := range count {
 		flooded := &frame{kind: []frameKind{frameTip, frameRetraction, frameSealed}[serial%3], author: authorKey(drawSecret())}
 		flooded.linked = linkedFields{marker(flooded.author[:]), 1}
-		added := rank{flooded.kind, 1, f.index.end + 1000 + inbox.Position(serial)}
-		f.index.storeFrame(flooded, added)
-		f.index.addRecentFrame(flooded, added)
+		f.indexFrame(flooded, nil, f.index.end+1000+inbox.Position(serial))
 	}
 }
 
@@ -111,7 +109,10 @@ func TestFloodAndDamagedTableLoseNoRetractionOrCharge(t *testing.T) {
 	f.indexFlood(20_000)
 	for range 2 {
 		if count, _ := f.countLogged(t.Context(), func(isUsed markerTest) int {
-			return deriveBudgetKey(channel.Key).countMarkers(isUsed, testChannelLimit)
+			if isUsed(deriveBudgetKey(channel.Key).deriveMarker(1, 1)) {
+				return 1
+			}
+			return 0
 		}); count != 1 {
 			t.Error("the channel's reserve is not charged for the retraction")
 		}

@@ -9,13 +9,14 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/recent"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
 )
 
 const (
-	// followInterval is shorter than the least retention age, so that Follow sees every amendment.
+	// followInterval bounds the time for which a pin's amendment is only in the log.
 	followInterval = 500 * time.Millisecond
 	// intervalPerCopy extends it for each retained amendment, which bounds the rewrites of their file to 200 KB/s.
 	intervalPerCopy = 20 * time.Millisecond
@@ -23,6 +24,9 @@ const (
 	historyTimeout = 10 * time.Second
 	// pruneInterval bounds the time for which the index has what retention has removed, and the verdicts that a crash loses.
 	pruneInterval = time.Minute
+	// unreadableInterval separates two attempts to read the entries that were unreadable, and maxRetriedCount bounds one attempt.
+	unreadableInterval = 2 * time.Second
+	maxRetriedCount    = 1 << 14
 )
 
 // rank orders the amendments of one author. A retraction outranks every correction.
@@ -32,8 +36,9 @@ type rank struct {
 	position inbox.Position
 }
 
-func (r rank) isAbove(other rank) bool {
-	return cmp.Or(cmp.Compare(r.kind, other.kind), cmp.Compare(r.revision, other.revision), cmp.Compare(r.position, other.position)) > 0
+// compareTo ignores the positions, which differ between desks.
+func (r rank) compareTo(other rank) int {
+	return cmp.Or(cmp.Compare(r.kind, other.kind), cmp.Compare(r.revision, other.revision))
 }
 
 // tableKey is the first byte of a key of the store.FrameTable. An authorKey or a marker follows.
@@ -41,7 +46,7 @@ type tableKey byte
 
 const (
 	keyTip tableKey = iota
-	// keyAmendment has the author's amendment with the highest rank.
+	// keyAmendment has the author's amendment with the highest rank, in the log or in the archive.
 	keyAmendment
 	keyMarker
 )
@@ -51,20 +56,26 @@ const recentFrameCount = 4096
 
 // index locates the frames of the log. It evicts nothing, because that would let a flood suppress a retraction.
 type index struct {
-	// Log.scanLock guards changes of table, the two sets and gapEnd.
-	table  *store.FrameTable
-	sealed positionSet
-	// earlyAmendments has at least those that precede their tip.
-	earlyAmendments positionSet
-	// gapEnd follows the last gap that can stand for a reply.
-	gapEnd inbox.Position
+	// Log.scanLock guards changes of table, and all other fields up to archiveErr.
+	table *store.FrameTable
+	// frames has the positions of all kinds, and sealed those of the replies.
+	frames, sealed positionSet
+	// unreadable has the entries that the index lacks because they were unreadable.
+	unreadable positionSet
+	// gapEnd follows the last logged gap that can stand for a reply, and no such reply is newer than gapTime.
+	gapEnd          inbox.Position
+	gapTime         clock.Network
+	hasListedChunks bool
+	unscannedChunks []store.ChunkNumber
+	archiveErr      error
 
 	// The core must not wait for the table's file, so it reads only the following fields, under Log.mutex.
-	recentMarkers   recent.Map[marker, struct{}]
-	recentRevisions recent.Map[authorKey, uint32]
-	// pending has the latest tip or amendment of each author that this node has submitted, until it is logged.
-	pending        map[authorKey]rank
-	pendingMarkers map[marker]inbox.Position
+	recentMarkers recent.Map[marker, struct{}]
+	// recentRanks has the highest kind and the highest revision of each author.
+	recentRanks  recent.Map[authorKey, rank]
+	reservations map[reservationKey]*reservation
+	// lastEncoded is the reservation that awaits HandleSubmission.
+	lastEncoded *reservation
 	// end follows the last indexed position.
 	end inbox.Position
 }
@@ -72,8 +83,8 @@ type index struct {
 func newIndex(table *store.FrameTable) index {
 	table.Reset()
 	return index{
-		table: table, sealed: positionSet{}, earlyAmendments: positionSet{}, pending: map[authorKey]rank{}, pendingMarkers: map[marker]inbox.Position{},
-		recentMarkers: recent.Map[marker, struct{}]{Capacity: recentFrameCount}, recentRevisions: recent.Map[authorKey, uint32]{Capacity: recentFrameCount},
+		table: table, frames: positionSet{}, sealed: positionSet{}, unreadable: positionSet{}, reservations: map[reservationKey]*reservation{},
+		recentMarkers: recent.Map[marker, struct{}]{Capacity: recentFrameCount}, recentRanks: recent.Map[authorKey, rank]{Capacity: recentFrameCount},
 	}
 }
 
@@ -83,45 +94,58 @@ func (index *index) getRank(kind tableKey, name []byte) (rank, error) {
 	return rank{frameKind(record.Data >> 32), uint32(record.Data), record.Position}, err
 }
 
-// storeFrame leaves a failure in table.Err.
-func (index *index) storeFrame(f *frame, added rank) {
-	putRank := func(kind tableKey, name []byte) {
-		_ = index.table.PutRecord(append([]byte{byte(kind)}, name...), store.FrameRecord{Position: added.position, Data: uint64(added.kind)<<32 | uint64(added.revision)})
-	}
+// putRank leaves a failure in table.Err.
+func (index *index) putRank(kind tableKey, name []byte, added rank) {
+	_ = index.table.PutRecord(append([]byte{byte(kind)}, name...), store.FrameRecord{Position: added.position, Data: uint64(added.kind)<<32 | uint64(added.revision)})
+}
+
+// indexFrame adds the logged frame f of carrier. It leaves a failure in table.Err. The caller holds scanLock.
+func (log *Log) indexFrame(f *frame, carrier *message.Message, position inbox.Position) {
+	index, added := &log.index, rank{f.kind, f.linked.Revision, position}
+	index.frames.addPosition(position)
 	if f.kind != frameTip {
-		if previous, _ := index.getRank(keyMarker, f.linked.Marker[:]); previous.position <= added.position {
-			putRank(keyMarker, f.linked.Marker[:])
+		if previous, _ := index.getRank(keyMarker, f.linked.Marker[:]); previous.position <= position {
+			index.putRank(keyMarker, f.linked.Marker[:], added)
 		}
 	}
-	if f.kind == frameSealed {
-		index.sealed.addPosition(added.position)
-		return
+	switch f.kind {
+	case frameSealed:
+		index.sealed.addPosition(position)
+	case frameTip:
+		index.putRank(keyTip, f.author[:], added)
+	default:
+		log.storeAmendment(f, carrier, position)
 	}
-	tip, _ := index.getRank(keyTip, f.author[:])
-	amendment, _ := index.getRank(keyAmendment, f.author[:])
-	if f.kind == frameTip {
-		tip = added
-		putRank(keyTip, f.author[:])
-	} else if added.isAbove(amendment) {
-		amendment = added
-		putRank(keyAmendment, f.author[:])
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	delete(index.reservations, f.getReservationKey())
+	if f.kind != frameTip {
+		index.recentMarkers.Set(f.linked.Marker, struct{}{})
 	}
-	if amendment != (rank{}) && amendment.position < tip.position {
-		index.earlyAmendments.addPosition(amendment.position)
+	if highest, _ := index.recentRanks.Get(f.author); f.kind != frameSealed {
+		index.recentRanks.Set(f.author, rank{kind: max(highest.kind, f.kind), revision: max(highest.revision, added.revision)})
 	}
 }
 
-// addRecentFrame replaces this process's reservations for f.
-func (index *index) addRecentFrame(f *frame, added rank) {
-	if !index.pending[f.author].isAbove(added) {
-		delete(index.pending, f.author)
+// compareAmendment compares f of carrier with the indexed amendment of its author. It outranks an unreadable one of its own rank.
+func (log *Log) compareAmendment(f *frame, carrier *message.Message, indexed rank) int {
+	if order := (rank{kind: f.kind, revision: f.linked.Revision}).compareTo(indexed); order != 0 {
+		return order
 	}
-	if f.kind != frameTip {
-		delete(index.pendingMarkers, f.linked.Marker)
-		index.recentMarkers.Set(f.linked.Marker, struct{}{})
+	if other, _ := log.readAmendment(f.author, indexed); other != nil {
+		return compareMessages(carrier, other.Message)
 	}
-	if revision, _ := index.recentRevisions.Get(f.author); f.kind != frameSealed && added.revision > revision {
-		index.recentRevisions.Set(f.author, added.revision)
+	return 1
+}
+
+// storeAmendment keeps the highest amendment of an author, and of its copies the one that lasts longest. The caller holds scanLock.
+func (log *Log) storeAmendment(f *frame, carrier *message.Message, position inbox.Position) {
+	indexed, _ := log.index.getRank(keyAmendment, f.author[:]) // table.Err has the error.
+	if indexed.position == position && indexed.compareTo(rank{kind: f.kind, revision: f.linked.Revision}) == 0 {
+		return
+	}
+	if cmp.Or(log.compareAmendment(f, carrier, indexed), cmp.Compare(position, indexed.position)) > 0 {
+		log.index.putRank(keyAmendment, f.author[:], rank{f.kind, f.linked.Revision, position})
 	}
 }
 
@@ -171,13 +195,13 @@ func (log *Log) pruneIndex(ctx context.Context) {
 	index, start := &log.index, log.GetStartPosition()
 	_ = log.readIndex(ctx, func() error { // The next call repeats it.
 		index.sealed.removeBefore(start)
-		index.earlyAmendments.removeBefore(start)
+		index.frames.removeBefore(start)
+		index.unreadable.removeBefore(start)
 		return nil
 	})
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	maps.DeleteFunc(index.pendingMarkers, func(_ marker, position inbox.Position) bool { return position < start })
-	maps.DeleteFunc(index.pending, func(_ authorKey, r rank) bool { return r.position < start })
+	maps.DeleteFunc(index.reservations, func(_ reservationKey, r *reservation) bool { return r.isFinal() && r.position < start })
 }
 
 // updateIndex extends the index to the present end of the log.
@@ -209,22 +233,11 @@ func (log *Log) scanFrames(ctx context.Context) error {
 	index := &log.index
 	if index.table.Err() != nil {
 		index.table.Reset()
-		log.scannedEnd = 0
+		log.scannedEnd, index.hasListedChunks = 0, false
 	}
+	log.scanChunks()
 	mayBeFrame := func(_ message.Tag, payload []byte) bool { return hasFrameMagic(payload) }
-	end, err := log.ScanMessages(ctx, log.scannedEnd, mayBeFrame, func(position inbox.Position, entry store.Entry) {
-		if entry.Message == nil {
-			if entry.Gap != nil && !entry.Gap.Missed.HasTag() {
-				index.gapEnd = max(index.gapEnd, position+1)
-			}
-		} else if f := log.getIndexedFrame(entry.Message, position); f != nil {
-			added := rank{f.kind, f.linked.Revision, position}
-			index.storeFrame(f, added)
-			log.mutex.Lock()
-			defer log.mutex.Unlock()
-			index.addRecentFrame(f, added)
-		}
-	})
+	end, err := log.ScanMessages(ctx, log.scannedEnd, mayBeFrame, log.indexEntry)
 	if err := cmp.Or(err, index.table.Err()); err != nil {
 		return err
 	}
@@ -234,12 +247,63 @@ func (log *Log) scanFrames(ctx context.Context) error {
 	return nil
 }
 
+// indexEntry takes any entry of the log. The caller holds scanLock.
+func (log *Log) indexEntry(position inbox.Position, entry store.Entry) {
+	switch index := &log.index; {
+	case entry.Message != nil:
+		if f := log.getIndexedFrame(entry.Message, position); f != nil {
+			log.indexFrame(f, entry.Message, position)
+		}
+	case entry.Gap.Reason == store.GapUnreadable:
+		index.unreadable.addPosition(position)
+	case entry.Gap.Reason == store.GapMissed && !entry.Gap.Missed.HasTag():
+		missedUntil := entry.Gap.Missed.Until
+		if entry.Gap.Missed.IsSkip() {
+			missedUntil = entry.AppendTime
+		}
+		index.gapEnd, index.gapTime = max(index.gapEnd, position+1), max(index.gapTime, missedUntil)
+	}
+}
+
+// retryUnreadable indexes the entries in [first, end) that are readable again. It returns the position at which the next call continues.
+func (log *Log) retryUnreadable(ctx context.Context, first, end inbox.Position) (next inbox.Position) {
+	var positions []inbox.Position
+	_ = log.readIndex(ctx, func() error { // The next call repeats it.
+		positions = log.index.unreadable.listPositions(first, maxRetriedCount)
+		return nil
+	})
+	for _, position := range positions {
+		if position >= end || ctx.Err() != nil {
+			return 0
+		}
+		// A failing disk can take long, so the read is outside scanLock.
+		if entry, err := log.ReadEntryAt(position); err == nil && (entry.Gap == nil || entry.Gap.Reason != store.GapUnreadable) {
+			_ = log.readIndex(ctx, func() error {
+				log.index.unreadable.removePosition(position)
+				log.indexEntry(position, entry)
+				return log.index.table.Err()
+			})
+		}
+	}
+	if len(positions) < maxRetriedCount {
+		return 0
+	}
+	return positions[len(positions)-1] + 1
+}
+
 // Follow keeps the index, the search index and the retained amendments current until ctx ends.
 func (log *Log) Follow(ctx context.Context) {
 	var indexer sync.WaitGroup
 	defer indexer.Wait()
 	indexer.Go(func() { log.MaintainSearchIndex(ctx, listSearchedTexts) })
-	defer func() { // Retention can run before the next start has read the log.
+	indexer.Go(func() {
+		for next, delay := inbox.Position(0), unreadableInterval; wait.Sleep(ctx, delay) == nil; {
+			startTime := time.Now()
+			next = log.retryUnreadable(ctx, next, archivePosition)
+			delay = max(unreadableInterval, 10*time.Since(startTime)) // A damaged disk is not kept busy.
+		}
+	})
+	defer func() {
 		stopCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), followInterval)
 		defer cancel()
 		_ = log.retainAmendments(stopCtx)

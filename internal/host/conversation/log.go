@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"treecast/client"
 	"treecast/internal/core/inbox"
@@ -31,16 +32,21 @@ type Log struct {
 	hasUnsavedVerdicts bool
 	// copies is nil until its files have been read.
 	copies *copies
-	index  index
-	frames recent.Map[message.ID, *frame]
+	// retainMutex guards changes of archivedBudgets.
+	archivedBudgets atomic.Pointer[archivedBudgets]
+	index           index
+	frames          recent.Map[message.ID, *frame]
 }
 
 // NewLog returns the view of stored for the clients of desk. The caller must run Follow.
 func NewLog(stored *store.Store, desk Desk) *Log {
-	return &Log{
+	log := &Log{
 		Store: stored, desk: desk, scanLock: make(chan struct{}, 1), frames: recent.Map[message.ID, *frame]{Capacity: frameCacheCapacity},
 		index: newIndex(stored.GetFrameTable()), verdicts: stored.ReadVerdicts(),
 	}
+	log.archivedBudgets.Store(newArchivedBudgets(stored.ReadArchivedBudgets()))
+	stored.SetArchiver(log.archiveEntries)
+	return log
 }
 
 // getFrame is parseFrame with a cache. carrier may be nil.
@@ -64,19 +70,17 @@ func (log *Log) getFrame(carrier *message.Message) *frame {
 type framedEntry struct {
 	store.Entry
 	*frame
-	// position is 0 for a copy outside the log.
-	position inbox.Position
 }
 
 func (entry *framedEntry) getRank() rank {
-	return rank{entry.kind, entry.linked.Revision, entry.position}
+	return rank{kind: entry.kind, revision: entry.linked.Revision}
 }
 
 // readFrame returns nil if the entry at position is removed or damaged.
 func (log *Log) readFrame(position inbox.Position) (*framedEntry, error) {
 	entry, err := log.ReadEntryAt(position)
 	if f := log.getFrame(entry.Message); f != nil {
-		return &framedEntry{entry, f, position}, nil
+		return &framedEntry{entry, f}, nil
 	}
 	return nil, err
 }
@@ -95,15 +99,29 @@ func (log *Log) findTip(author authorKey) (*framedEntry, error) {
 	return log.getCopies().tips[author], nil
 }
 
-// findAmendment returns the amendment of author with the highest rank, or nil.
-func (log *Log) findAmendment(author authorKey) (*framedEntry, error) {
-	indexed, err := log.findRank(keyAmendment, author)
-	retained := log.getCopies().amendments[author]
-	if indexed == (rank{}) || retained != nil && retained.getRank().isAbove(indexed) {
-		return retained, err
+// findAmendment returns the highest readable amendment of author or nil, and the highest rank, whose amendment may be unreadable.
+func (log *Log) findAmendment(author authorKey) (latest *framedEntry, highest rank, err error) {
+	var archiveErr error
+	// An amendment can move to the archive or within it between a lookup and the read.
+	for previous := (rank{}); latest == nil && err == nil; previous = highest {
+		err = log.readIndex(context.Background(), func() (err error) {
+			highest, err = log.index.getRank(keyAmendment, author[:])
+			archiveErr = log.index.archiveErr
+			return err
+		})
+		if err != nil || highest == previous {
+			break
+		}
+		latest, err = log.readAmendment(author, highest)
 	}
-	logged, err := log.readFrame(indexed.position)
-	return cmp.Or(logged, retained), err
+	kept := log.getCopies()
+	if latest = selectLatest(latest, kept.amendments[author]); latest != nil && latest.getRank().compareTo(highest) > 0 {
+		highest = latest.getRank()
+	}
+	if latest != nil && latest.kind == frameRetraction { // No unreadable file can change that status.
+		return latest, highest, nil
+	}
+	return latest, highest, cmp.Or(err, archiveErr, kept.amendmentErr)
 }
 
 // annotateEntry sets entry.Annotation if the entry is a frame.
@@ -118,11 +136,16 @@ func (log *Log) annotateEntry(ctx context.Context, entry *store.Entry) (isVisibl
 	annotation := &store.Annotation{Text: f.content}
 	annotation.AuthorKey, annotation.AcceptsReplies = hex.EncodeToString(f.author[:]), f.kind == frameTip
 	entry.Annotation = annotation
-	latest, err := log.findAmendment(f.author)
-	if latest != nil && f.kind != frameRetraction && latest.Message.ID() != entry.Message.ID() {
-		annotation.Status, annotation.Amendment = client.StatusCorrected, &client.Amendment{ID: latest.Message.ID().String(), Payload: latest.content}
-		if latest.kind == frameRetraction {
+	latest, highest, err := log.findAmendment(f.author)
+	if highest != (rank{}) && f.kind != frameRetraction && (latest == nil || latest.Message.ID() != entry.Message.ID()) {
+		annotation.Status, annotation.Amendment = client.StatusCorrected, &client.Amendment{Payload: []byte{}}
+		if highest.kind == frameRetraction {
 			annotation.Status = client.StatusRetracted
+		}
+		if latest != nil && latest.kind == highest.kind {
+			annotation.Amendment = &client.Amendment{ID: latest.Message.ID().String(), Payload: latest.content}
+		} else if highest.kind != frameRetraction { // An empty correction would replace the tip's text.
+			annotation.Status, annotation.Amendment = "", nil
 		}
 	}
 	if err != nil || f.kind == frameTip {
@@ -215,7 +238,7 @@ func (log *Log) FindEntry(id message.ID) (entry store.Entry, exists bool, err er
 // ListPins implements api.PinStorage.
 func (log *Log) ListPins() ([]store.Entry, error) {
 	pins, err := log.Store.ListPins()
-	if err := cmp.Or(err, log.getCopies().err); err != nil {
+	if err := cmp.Or(err, log.getCopies().amendmentErr); err != nil {
 		return nil, err
 	}
 	return log.annotateEntries(pins)

@@ -21,6 +21,16 @@ func (set positionSet) removeBefore(start inbox.Position) {
 	maps.DeleteFunc(set, func(index inbox.Position, word uint64) bool { return index < start/64 || word == 0 })
 }
 
+// getEnd returns the position that follows the highest one, or 0.
+func (set positionSet) getEnd() (end inbox.Position) {
+	for index, word := range set {
+		if word != 0 {
+			end = max(end, index*64+inbox.Position(bits.Len64(word)))
+		}
+	}
+	return end
+}
+
 // listPositions returns the lowest positions from first on, at most limit of them.
 func (set positionSet) listPositions(first inbox.Position, limit int) (positions []inbox.Position) {
 	for _, index := range slices.Sorted(maps.Keys(set)) {

@@ -8,24 +8,28 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 )
 
 // maxDecryptedCount bounds the time and the memory of one ListReplies.
 const maxDecryptedCount = 1024
+
+// maxHourLead bounds the time by which a tip can be delivered before the hour that it is signed for.
+const maxHourLead = time.Hour
 
 // ListReplies returns the questions and answers for secret that follow the cursor after. It only reads the local log.
 func (log *Log) ListReplies(ctx context.Context, secret Secret, after string) (client.ReplyList, error) {
 	list := client.ReplyList{Replies: []client.Reply{}, NextCursor: after}
 	first, err := log.ResolveCursor(after)
 	var positions []inbox.Position
-	var gapEnd inbox.Position
-	var tip rank
+	// No reply that the log lacks follows gapEnd, or is newer than gapTime.
+	var gapEnd, unreadableEnd inbox.Position
+	var gapTime clock.Network
 	reader, members := newRecipient(secret), log.desk.GetRoster()
-	if err := cmp.Or(err, log.readIndex(ctx, func() (err error) {
+	if err := cmp.Or(err, log.readIndex(ctx, func() error {
 		positions = log.index.sealed.listPositions(max(first, log.GetStartPosition()), maxDecryptedCount+1)
-		gapEnd = max(log.index.gapEnd, log.GetStartPosition())
-		tip, err = log.index.getRank(keyTip, reader.author[:])
-		return err
+		gapEnd, gapTime, unreadableEnd = log.index.gapEnd, log.index.gapTime, log.index.unreadable.getEnd()
+		return nil
 	})); err != nil {
 		return list, err
 	}
@@ -37,7 +41,7 @@ func (log *Log) ListReplies(ctx context.Context, secret Secret, after string) (c
 			return list, err
 		}
 		if list.NextCursor = entry.Cursor; entry.Message == nil {
-			gapEnd = max(gapEnd, position+1)
+			unreadableEnd = max(unreadableEnd, position+1)
 			continue
 		}
 		if reply, isOpened := reader.openReply(entry.Message, members); isOpened {
@@ -45,10 +49,23 @@ func (log *Log) ListReplies(ctx context.Context, secret Secret, after string) (c
 			list.Replies = append(list.Replies, reply)
 		}
 	}
-	if gapEnd > max(first, tip.position) {
+	if unreadableEnd > log.GetStartPosition() {
+		gapTime = max(gapTime, clock.Network(log.getTimeBound(unreadableEnd).UnixNano()))
+	}
+	gapEnd, gapTime = max(gapEnd, unreadableEnd, log.GetStartPosition()), max(gapTime, log.GetRemovedUntil())
+	if gapEnd <= first {
+		return list, nil
+	}
+	indexed, err := log.findRank(keyTip, reader.author)
+	if err != nil {
+		return list, err
+	}
+	// The log is in order of delivery, so a missing reply can precede its tip there. Only the times show that a gap is too old for one.
+	tip, err := log.readFrame(indexed.position)
+	if gapEnd > indexed.position || tip == nil || gapTime >= tip.Message.Hour().Start().Add(-maxHourLead) {
 		list.MissingUntil = log.getTimeBound(gapEnd)
 	}
-	return list, nil
+	return list, err
 }
 
 // getTimeBound returns an upper bound of the append times before end.

@@ -4,76 +4,53 @@ import (
 	"math"
 
 	"treecast/client"
-	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
 )
 
-// reserveAuthor refuses a second tip with one secret, which would be linked to the first.
-func (draft *Draft) reserveAuthor() error {
-	index, author := &draft.log.index, draft.Secret.deriveAuthor()
-	draft.log.mutex.Lock()
-	defer draft.log.mutex.Unlock()
-	if _, isPending := index.pending[author]; isPending || draft.budget.channelLength > 0 || draft.latest != (rank{}) {
+// checkAuthor refuses a second tip with one secret, which would be linked to the first. The caller holds Log.mutex.
+func (draft *Draft) checkAuthor() error {
+	if draft.log.index.getRecentRank(draft.Secret.deriveAuthor()) != (rank{}) || draft.budget.channelLength > 0 || draft.latest != (rank{}) {
 		return newError(client.CodeSecretInUse, "a tip with this secret has been submitted already; each tip needs a new secret")
 	}
-	index.pending[author] = rank{kind: frameTip, position: index.end}
-	draft.release = func() { delete(index.pending, author) }
 	return nil
 }
 
-// chargeBudget reserves the next marker and revision, unless the budget is spent.
-// It counts a broadcast that costs bits as several if the pools are small.
+// chargeBudget returns the next marker and revision, unless the budget is spent. It counts a broadcast
+// that costs bits as several if the pools are small. The caller holds Log.mutex.
 func (draft *Draft) chargeBudget(bits float64) (fields linkedFields, err error) {
-	index, author, b := &draft.log.index, draft.Secret.deriveAuthor(), draft.budget
-	draft.log.mutex.Lock()
-	defer draft.log.mutex.Unlock()
-	linkedCount := max(draft.LinkedCount, draft.countLinked(index.isMarkerRecent))
-	if err := draft.checkBudget(linkedCount); err != nil {
+	index := &draft.log.index
+	recent := index.getRecentRank(draft.Secret.deriveAuthor())
+	linkedCount := max(draft.LinkedCount, draft.countLinked(index.newRecentMarkerTest()))
+	if err := draft.checkBudget(linkedCount, max(draft.latest.kind, recent.kind) == frameRetraction); err != nil {
 		return fields, err
 	}
 	draft.LinkedCount = linkedCount + max(min(int(math.Round(bits/draft.slowBits)), draft.limit-linkedCount), 1)
-	fields.Marker = b.key.deriveMarker(draft.LinkedCount - b.channelLength)
-	recentRevision, _ := index.recentRevisions.Get(author)
-	revision := max(draft.latest.revision, draft.loggedRevision, recentRevision, index.pending[author].revision, uint32(draft.LastRevision)) + 1
-	if b.channelLength == 0 { // Other desks may have revisions that this one lacks.
-		fields.Marker, revision = b.fallbackKey.deriveMarker(draft.LinkedCount), max(revision, uint32(draft.LinkedCount))
-	}
-	index.pendingMarkers[fields.Marker] = index.end
-	draft.release = func() { delete(index.pendingMarkers, fields.Marker) }
+	fields.Marker = draft.budget.deriveMarker(draft.LinkedCount, draft.limit)
 	if draft.Kind != client.KindAnswer {
-		fields.Revision, index.pending[author] = revision, rank{frameKinds[draft.Kind], revision, index.end}
-		draft.LastRevision = int(revision)
+		// The revision is public, so it depends neither on the answers nor on whether the desk has the tip.
+		fields.Revision = max(draft.latest.revision, recent.revision, uint32(draft.LastRevision)) + 1
+		draft.revision = fields.Revision
 	}
 	return fields, nil
 }
 
-func (draft *Draft) checkBudget(linkedCount int) error {
-	isRetracted := draft.latest.kind == frameRetraction
-	isSpent := linkedCount >= draft.limit && draft.budget.channelKind != channelUnlimited
+func (draft *Draft) checkBudget(linkedCount int, isRetracted bool) error {
 	switch {
-	case draft.Kind == client.KindRetraction && (!isRetracted || !isSpent):
-		return nil
 	case isRetracted && draft.Kind != client.KindAnswer:
-		return newError(client.CodeTipRetracted, "the tip is retracted already")
-	case linkedCount == 0:
+		return newError(client.CodeTipRetracted, "the tip is retracted already, or this node is still sending its retraction")
+	case draft.Kind == client.KindRetraction:
+		return nil
+	case linkedCount == 0 || draft.budget.isArchived && draft.LinkedCount == 0:
 		return newError(client.CodeNotFound, "this node stores no tip with this secret, and linked_count is absent, so its leak budget is unknown; "+
 			"only a retraction can be sent")
-	case isSpent:
+	case linkedCount >= draft.limit && draft.budget.channelKind != channelUnlimited:
 		return newError(client.CodeBudgetExhausted, "%d broadcasts are linked to the tip, and more than %d would endanger its sender; "+
 			"only a retraction can be sent", linkedCount, draft.limit)
 	}
 	return nil
 }
 
-// ReleaseReservation undoes the charge of a draft that the outbox has not stored.
-func (draft *Draft) ReleaseReservation() {
-	draft.log.mutex.Lock()
-	defer draft.log.mutex.Unlock()
-	if draft.release != nil {
-		draft.release()
-	}
-}
-
-// CompleteReceipt sets the fields of receipt that describe the leak budget.
+// CompleteReceipt sets the fields of receipt that describe the tip and its leak budget.
 func (draft *Draft) CompleteReceipt(receipt *client.Receipt) {
 	switch draft.Kind {
 	case client.KindQuestion:
@@ -82,33 +59,36 @@ func (draft *Draft) CompleteReceipt(receipt *client.Receipt) {
 			receipt.LinkedCount = draft.log.getChannelPart()
 		}
 	default:
+		if draft.Kind != client.KindAnswer {
+			id, _ := message.ParseID(receipt.ID) // The node has formatted it.
+			receipt.Revision = int(draft.findRevision(id))
+		}
 		draft.log.mutex.Lock()
 		defer draft.log.mutex.Unlock()
-		receipt.LinkedCount, receipt.Remaining = max(draft.LinkedCount, draft.countLinked(draft.log.index.isMarkerRecent)), nil
-		if draft.Kind != client.KindAnswer {
-			receipt.Revision = max(draft.LastRevision, int(draft.latest.revision), int(draft.log.index.pending[draft.Secret.deriveAuthor()].revision))
-		}
-		if draft.budget.channelKind != channelUnlimited {
+		receipt.LinkedCount, receipt.Remaining = max(draft.LinkedCount, draft.countLinked(draft.log.index.newRecentMarkerTest())), nil
+		if receipt.IsTipUnknown = draft.budget.channelLength == 0; draft.budget.channelKind != channelUnlimited {
 			receipt.Remaining = new(max(draft.limit-receipt.LinkedCount, 0))
 		}
 	}
 }
 
-// RestoreReservations takes the outbox at a start, so that no draft repeats the revision or marker of a pending frame.
-func (log *Log) RestoreReservations(records []outbox.Record) {
-	index, end := &log.index, log.Log().SyncedEnd()
-	for _, record := range records {
-		f := log.getFrame(record.Message)
-		if f == nil {
-			continue
+// findRevision returns the revision of the amendment id. If the draft is a repeat and the node has lost that amendment, it returns an upper bound.
+func (draft *Draft) findRevision(id message.ID) uint32 {
+	log, revision := draft.log, draft.revision
+	log.mutex.Lock()
+	recent := log.index.getRecentRank(draft.Secret.deriveAuthor())
+	for key, reserved := range log.index.reservations {
+		if reserved.id == id {
+			revision = key.linked.Revision
 		}
-		log.mutex.Lock()
-		if restored := (rank{f.kind, f.linked.Revision, end}); f.kind != frameSealed && restored.isAbove(index.pending[f.author]) {
-			index.pending[f.author] = restored
-		}
-		if f.kind != frameTip {
-			index.pendingMarkers[f.linked.Marker] = end
-		}
-		log.mutex.Unlock()
 	}
+	log.mutex.Unlock()
+	if revision > 0 {
+		return revision
+	}
+	entry, _, _ := log.Store.FindEntry(id) // After an error the bound applies.
+	if f := log.getFrame(entry.Message); f != nil {
+		return f.linked.Revision
+	}
+	return max(draft.latest.revision, recent.revision, uint32(draft.LastRevision)+1)
 }

@@ -46,6 +46,11 @@ func (secret Secret) deriveAuthor() authorKey {
 	return authorKey(secret.deriveAuthorKey()[ed25519.SeedSize:])
 }
 
+// FormatAuthorKey returns the client.Annotation.AuthorKey of the secret's tip.
+func (secret Secret) FormatAuthorKey() string {
+	return hex.EncodeToString(new(secret.deriveAuthor())[:])
+}
+
 // deriveDecryptionKey differs by kind, so that a question with a tip's secret does not show that tip's key.
 func (secret Secret) deriveDecryptionKey(kind client.Kind) hpke.PrivateKey {
 	key, _ := hpke.DHKEM(ecdh.X25519()).DeriveKeyPair(deriveBytes(secret, "decryption "+string(kind), keySize)) // X25519 accepts any input.

@@ -58,7 +58,7 @@ type backend struct {
 // Submit implements api.Backend. At shutdown, ctx ends after the last outbox write.
 func (backend *backend) Submit(ctx context.Context, submission outbox.Submission, storeDeadline time.Time, timeout time.Duration) (outbox.Receipt, error) {
 	driver := backend.driver
-	receipt, updates, err := backend.stageInOrder(submission, storeDeadline)
+	receipt, updates, err := backend.stageInOrder(ctx, submission, storeDeadline)
 	if err != nil {
 		return outbox.Receipt{}, err
 	}

@@ -130,7 +130,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		core = options.WrapCore(core, nodeConfig)
 	}
 	daemon.driver = newDriver(core, daemon.transport, local)
-	daemon.driver.roster = member.roster
+	daemon.driver.roster, daemon.driver.observeReceipt = member.roster, daemon.conversationLog.HandleReceipt
 	daemon.driver.requestRestart = sync.OnceFunc(func() {
 		daemon.logger.Warn("restarting, because network time is before the activation of the roster in force")
 		cancel()

@@ -55,6 +55,8 @@ type driver struct {
 	mixedHeaders chan []relay.HeaderPrefix
 	// requestRestart ends the daemon's present run. It may be called more than once.
 	requestRestart func()
+	// observeReceipt, if not nil, gets each change of a broadcast's state before any client does. It must not block.
+	observeReceipt func(outbox.Receipt)
 
 	mutex sync.Mutex
 	core  node.Core
@@ -140,6 +142,9 @@ func (driver *driver) applyActions() {
 		driver.outboxWrites <- actions.OutboxWrite
 	}
 	for _, receipt := range actions.Receipts {
+		if driver.observeReceipt != nil {
+			driver.observeReceipt(receipt)
+		}
 		driver.watchers.publish(receipt)
 	}
 	for _, closure := range actions.Closures {

@@ -1,16 +1,18 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/host/api"
 )
 
 // stageInOrder passes submission to the core after the earlier ones of its channel, and repeats that while the
-// node is starting. It has no context, because closing a connection does not cancel its broadcast.
-func (backend *backend) stageInOrder(submission outbox.Submission, storeDeadline time.Time) (outbox.Receipt, chan outbox.Receipt, error) {
+// node is starting. The end of ctx has no effect, because closing a connection does not cancel its broadcast.
+func (backend *backend) stageInOrder(ctx context.Context, submission outbox.Submission, storeDeadline time.Time) (outbox.Receipt, chan outbox.Receipt, error) {
 	var requestedAt clock.Local
 	_ = backend.callCore(func(now clock.Local) error { // stageSubmission has the same error.
 		requestedAt = now
@@ -22,7 +24,7 @@ func (backend *backend) stageInOrder(submission outbox.Submission, storeDeadline
 		defer backend.waitForTurn(turnQueue{submission.Channel, isDraft})()
 	}
 	for {
-		receipt, updates, err := backend.stageSubmission(submission, requestedAt, storeDeadline)
+		receipt, updates, err := backend.stageSubmission(ctx, submission, requestedAt, storeDeadline)
 		busyErr, isBusy := errors.AsType[*outbox.BusyError](err)
 		if !isBusy || !busyErr.IsStarting || isDraft {
 			return receipt, updates, err
@@ -50,14 +52,22 @@ func (backend *backend) waitForTurn(queue turnQueue) (endTurn func()) {
 
 // stageSubmission makes one call of the core. updates gets the later states of the receipt.
 func (backend *backend) stageSubmission(
-	submission outbox.Submission, requestedAt clock.Local, storeDeadline time.Time,
+	ctx context.Context, submission outbox.Submission, requestedAt clock.Local, storeDeadline time.Time,
 ) (receipt outbox.Receipt, updates chan outbox.Receipt, err error) {
 	driver, isTimeConfirmed := backend.driver, backend.confirmTime(submission, requestedAt)
 	err = backend.callCore(func(now clock.Local) (err error) {
-		// The check is under the driver's mutex, so that no key is erased between it and the lookup.
+		// The checks are under the driver's mutex, so that nothing is stored after a revocation
+		// has returned, and no key is erased before the lookup.
+		if err := api.CheckCaller(ctx); err != nil {
+			return err
+		}
 		isLookup := submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
 		submission.IsLookup = isLookup || !isTimeConfirmed
-		if receipt, err = driver.core.Submit(now, submission); err == nil {
+		receipt, err = driver.core.Submit(now, submission)
+		if submission.EncodePayload != nil {
+			backend.conversationLog.HandleSubmission(receipt, err)
+		}
+		if err == nil {
 			updates = driver.watchers.add(receipt.ID)
 		} else if errors.Is(err, outbox.ErrUnknownKey) && !isLookup {
 			err = errTimeUnconfirmed

@@ -11,6 +11,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/conversation"
 )
 
 // probingCore is a ready member of a large network, whose probes take confirmationDelay.
@@ -147,6 +148,7 @@ func TestClosureFollowsTheWaitingSubmissionsOfItsChannel(t *testing.T) {
 func TestDraftFromBeforeTheStartIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, backend, scripted := startBackend(t, nil)
+		backend.conversationLog = &conversation.Log{}
 		core := &startingCore{orderingCore{probingCore: probingCore{scripted, 0}}, true}
 		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
 		go func() { _, _ = backend.Submit(ctx, outbox.Submission{Channel: "a"}, time.Time{}, 0) }()

@@ -96,7 +96,10 @@ func runWithPreviousKey(ctx context.Context, settings config.Node, options daemo
 }
 
 // HasMajority reports whether most relays answer the node. The core warns catching_up only if they do.
-func HasMajority(status node.Status) bool { return status.IsReady || hasWarning(status, "catching_up") }
+// Other members can observe the result, so it must not depend on whether the node has channels to check.
+func HasMajority(status node.Status) bool {
+	return status.IsReady || hasWarning(status, node.WarningCheckingChannels) || hasWarning(status, "catching_up")
+}
 
 func hasWarning(status node.Status, code string) bool {
 	return slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == code })

@@ -98,19 +98,39 @@ func (log *diskLog) getHiddenPositions() (hiddenPositions, error) {
 
 // recordHiddenPositions scans the entries before end, which retention is about to remove.
 func (log *diskLog) recordHiddenPositions(end inbox.Position) {
-	payloads := log.options.HiddenPayloads
-	if payloads == nil {
-		return
-	}
 	hidden, err := log.getHiddenPositions()
 	if err != nil || end <= hidden.End {
 		return
 	}
 	hidden.ranges = slices.Clone(hidden.ranges)
+	positions := append(log.archive.takeHidden(end), log.listHiddenPayloads(max(hidden.End, log.Start()), end)...)
+	for _, position := range slices.Compact(slices.Sorted(slices.Values(positions))) {
+		if position >= hidden.End {
+			hidden.addPosition(position)
+		}
+	}
+	scanned, _ := decodeCursor(log.formatCursor(end)) // The cursor is valid.
+	hidden.EpochID, hidden.End = scanned.epochID, end
+	log.hidden.mutex.Lock()
+	log.hidden.positions = &hidden
+	log.hidden.mutex.Unlock()
+	if len(hidden.ranges) > 0 {
+		// Retention must go on, because it frees a full disk. The next removal repeats the write.
+		_ = replaceFile(log.files, log.getPath(hiddenName), hidden.encode(log.options.Network), fileMode)
+	}
+}
+
+// listHiddenPayloads returns the positions in [first, end) that Options.HiddenPayloads describes, up to the first read error.
+func (log *diskLog) listHiddenPayloads(first, end inbox.Position) (positions []inbox.Position) {
+	payloads := log.options.HiddenPayloads
+	if payloads == nil {
+		return nil
+	}
+	var err error
 	hasPrefix := func(record []byte) bool { return bytes.Contains(record, payloads.Prefix) }
 	var batch recordBatch
 	defer batch.files.closeFiles()
-	for position := max(hidden.End, log.Start()); position < end && err == nil; runtime.Gosched() {
+	for position := first; position < end && err == nil; runtime.Gosched() {
 		if largeCount := log.countLargeMessages(position, end, payloads.MaxSize); largeCount > 0 {
 			position += largeCount
 			continue
@@ -124,20 +144,12 @@ func (log *diskLog) recordHiddenPositions(end inbox.Position) {
 		entries, err = log.readEntries(position, int(count))
 		for _, entry := range entries {
 			if entry.isReplica || entry.message != nil && payloads.IsHidden(entry.message.Payload()) {
-				hidden.addPosition(position)
+				positions = append(positions, position)
 			}
 			position++
 		}
 	}
-	scanned, _ := decodeCursor(log.formatCursor(end)) // The cursor is valid.
-	hidden.EpochID, hidden.End = scanned.epochID, end
-	log.hidden.mutex.Lock()
-	log.hidden.positions = &hidden
-	log.hidden.mutex.Unlock()
-	if len(hidden.ranges) > 0 {
-		// Retention must go on, because it frees a full disk. The next removal repeats the write.
-		_ = replaceFile(log.files, log.getPath(hiddenName), hidden.encode(log.options.Network), fileMode)
-	}
+	return positions
 }
 
 // countLargeMessages returns how many entries from first on have payloads above size, as far as one read of the index shows.
@@ -155,9 +167,6 @@ func (log *diskLog) countLargeMessages(first, end inbox.Position, size int) (cou
 // countVisibleEntries returns the number of removed entries in [first, end) that are not known to be hidden.
 func (log *diskLog) countVisibleEntries(first, end inbox.Position) uint64 {
 	count := uint64(end - first)
-	if log.options.HiddenPayloads == nil {
-		return count
-	}
 	hidden, _ := log.getHiddenPositions()
 	if first == 0 && len(hidden.ranges) > 0 && hidden.ranges[0].First <= end {
 		count -= hidden.EarlierCount

@@ -20,6 +20,7 @@ import (
 // Locks are taken in the order of their declaration. Only mutex is needed to
 // append or to read the tail, and it is never held across I/O.
 type diskLog struct {
+	archive   archive
 	hidden    hiddenTable
 	history   historyTable
 	renewed   renewedTable

@@ -19,7 +19,7 @@ const retentionGranularity = 16
 func (log *diskLog) runMaintenance() {
 	defer log.saveHistory()
 	for {
-		err := log.maintainWithReserve()
+		err := errors.Join(log.maintainWithReserve(), log.flushArchive())
 		log.setFailure(&log.maintenanceErr, err)
 		delay, interruption := retryInterval, signal(nil)
 		if err == nil {
@@ -71,7 +71,7 @@ func (log *diskLog) maintain() error {
 	}
 	log.closeRetiredKeyFiles()
 	log.updateKeyFilters()
-	log.removeSegmentsBefore(retainedStart)
+	log.removeSegmentsBefore(log.limitRemoval(retainedStart))
 
 	log.mutex.Lock()
 	isSaveDue := log.hasGarbage || log.root.manifestHeader != log.saved

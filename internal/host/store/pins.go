@@ -11,7 +11,7 @@ import (
 	"treecast/internal/format/message"
 )
 
-// maxPinCount bounds the file, and the response that lists it, to under 6 MiB.
+// maxPinCount bounds the file, and the response that lists it, to under 12 MiB.
 const maxPinCount = 1000
 
 // ErrTooManyPins means that the list of pins is full.
@@ -34,27 +34,36 @@ func newPinFile(directory string, options Options) *listFile[Entry] {
 }
 
 // ListPins returns the pinned entries, latest delivery first. Retention does not remove them.
-func (store *Store) ListPins() ([]Entry, error) { return store.pins.readItems() }
+func (store *Store) ListPins() ([]Entry, error) {
+	items, err := store.pins.readItems()
+	return slices.DeleteFunc(items, isAmendmentCopy), err
+}
+
+// sortPins keeps the file from showing the order in which the user has pinned.
+func sortPins(items []Entry) []Entry {
+	slices.SortStableFunc(items, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(b.AppendTime, a.AppendTime), CompareCursors(b.Cursor, a.Cursor))
+	})
+	return items
+}
 
 // AddPin durably stores a copy of entry, which must have a Message, unless its ID is pinned already.
 func (store *Store) AddPin(entry Entry) error {
-	return store.pins.updateItems(func(pins []Entry) ([]Entry, error) {
+	return store.pins.updateItems(func(items []Entry) ([]Entry, error) {
+		pins := slices.DeleteFunc(slices.Clone(items), isAmendmentCopy)
 		if FindMessageIndex(pins, entry.Message.ID()) >= 0 {
 			return nil, errUnchanged
 		}
 		if len(pins) >= maxPinCount {
 			return nil, ErrTooManyPins
 		}
-		// The file must not show the order in which the user has pinned.
-		return slices.SortedFunc(slices.Values(append(pins, entry)), func(a, b Entry) int {
-			return cmp.Or(cmp.Compare(b.AppendTime, a.AppendTime), CompareCursors(b.Cursor, a.Cursor))
-		}), nil
+		return sortPins(append(items, entry)), nil
 	})
 }
 
 // RemovePin durably erases the pin of id, and reports whether there was one.
 func (store *Store) RemovePin(id message.ID) (existed bool, err error) {
-	return store.pins.removeItem(func(pin Entry) bool { return pin.Message.ID() == id })
+	return store.pins.removeItem(func(pin Entry) bool { return !isAmendmentCopy(pin) && pin.Message.ID() == id })
 }
 
 // FindMessageIndex returns the index of the entry whose message has id, or -1.

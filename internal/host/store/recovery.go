@@ -247,7 +247,7 @@ func (log *diskLog) close() error {
 	log.writerMutex.Lock()
 	log.sealSegment()
 	log.writerMutex.Unlock()
-	err = errors.Join(err, log.stageProgress(), log.writeManifest())
+	err = errors.Join(err, log.stageProgress(), log.writeManifest(), log.flushArchive())
 	log.closeKeyFiles()
 	return err
 }

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"treecast/client"
+	"treecast/internal/core/inbox"
+	"treecast/internal/core/node"
+	"treecast/internal/format/message"
+	"treecast/internal/host/query"
+	"treecast/internal/host/store"
+)
+
+func TestSearchPassesAnyNumberOfSkips(t *testing.T) {
+	const skipCount = maxSkipsPerSearch + 1000
+	fixture := newFixture(t, &fakeBackend{})
+	fixture.appendMessages(signChannel(t, 1, 1))
+	for index := range skipCount {
+		fixture.store.Log().AppendGap(inbox.NewSkip(0, message.ID{1, byte(index), byte(index >> 8)}), testAppendTime)
+	}
+	fixture.waitUntilSynced()
+	skippedIDs, matchCount := map[string]bool{}, 0
+	for entry, err := range fixture.client.Search(t.Context(), client.Filter{}) {
+		if requireNoError(t, err); entry.Gap == nil {
+			matchCount++
+			continue
+		}
+		for _, id := range entry.Gap.IDs {
+			skippedIDs[id] = true
+		}
+	}
+	if len(skippedIDs) != skipCount || matchCount != 1 {
+		t.Errorf("the search found %d skips and %d tips; expected %d and 1", len(skippedIDs), matchCount, skipCount)
+	}
+}
+
+func TestCachedBatchHidesNoChangeOfStatus(t *testing.T) {
+	var cache batchCache
+	tip := signChannel(t, 1, 1)[0]
+	for _, status := range []client.TipStatus{"", client.StatusRetracted} {
+		batch, err := cache.readBatch(repeatingLog{{Message: tip, Annotation: &store.Annotation{Annotation: client.Annotation{Status: status}}}}, "")
+		if err != nil || batch.entries[0].Annotation.Status != status {
+			t.Errorf("the annotation is %+v with the error %v; expected the status %q", batch.entries[0].Annotation, err, status)
+		}
+	}
+}
+
+func TestWatchCountsAnEarlyAmendmentWithItsTip(t *testing.T) {
+	parsed, err := query.Parse("harbor")
+	requireNoError(t, err)
+	watch := &parsedWatch{query: parsed}
+	for _, step := range []struct {
+		annotation    client.Annotation
+		text          string
+		expectedCount uint64
+	}{
+		{client.Annotation{AuthorKey: "a", Kind: client.KindRetraction}, "forged", 0},
+		{client.Annotation{AuthorKey: "b", Kind: client.KindRetraction}, "forged", 0},
+		{client.Annotation{AuthorKey: "b", AcceptsReplies: true}, "airport", 0},
+		{client.Annotation{AuthorKey: "a", AcceptsReplies: true}, "harbor", 2},
+	} {
+		watch.countMessage(store.Entry{Annotation: &store.Annotation{Annotation: step.annotation}}, query.NewDocument([]byte(step.text)))
+		if watch.newCount != step.expectedCount {
+			t.Errorf("after %+v, the count is %d", step, watch.newCount)
+		}
+	}
+}
+
+func TestStreamTakesItsCursorAsLastEventIDParameter(t *testing.T) {
+	response := newFixture(t, &fakeBackend{}).sendRequest("GET", streamPath+"?lastEventId=malformed", "")
+	if !strings.Contains(response.Body.String(), "cursor") {
+		t.Errorf("the response is %s; expected the refusal of the cursor", response.Body)
+	}
+}
+
+func TestNamedTokenCannotSeeTheCheckOfChannels(t *testing.T) {
+	desk := newFixture(t, &fakeBackend{status: Status{Status: node.Status{Warnings: []node.Warning{{Code: node.WarningCheckingChannels}}}}})
+	for token, isShown := range map[string]bool{testToken: true, desk.createToken(t, "editor", "read,send"): false} {
+		body := desk.sendRequest("GET", "/v1/status", "", "Authorization", "Bearer "+token).Body.String()
+		if strings.Contains(body, node.WarningCheckingChannels) != isShown || strings.Contains(body, `"ready":false`) != isShown {
+			t.Errorf("the status is %s; expected the check: %t", body, isShown)
+		}
+	}
+}
+
+func TestEarlierAPITokenRevivesNoNamedToken(t *testing.T) {
+	directory := t.TempDir()
+	token := newHandlerFixture(testToken, directory).createToken(t, "editor", "read")
+	newHandlerFixture(testToken+"2", directory)
+	newHandlerFixture(testToken, directory).checkAccess(t, "editor", "GET /v1/status", token, http.StatusUnauthorized)
+}

@@ -1,0 +1,248 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
+)
+
+// The archive has what package conversation needs of the entries that retention has removed.
+// Invariant: retention removes no entry before the Archiver has had it.
+
+const (
+	archiveDirectoryName = "archive"
+	budgetsName          = "budgets"
+	budgetsMagic         = "TCbudgt\n"
+)
+
+// Archiver copies what must outlast retention from the entries in [first, end). It returns the positions
+// that readers never get, so that a GapRetention does not count them. It is repeated after an error.
+type Archiver func(ctx context.Context, first, end inbox.Position) (hidden []inbox.Position, err error)
+
+// ChunkNumber names one file of archived amendments.
+type ChunkNumber uint32
+
+func (number ChunkNumber) formatName() string { return strconv.FormatUint(uint64(number), 10) }
+
+// MaskedAccount is what the holder of a tip's secret needs to find that tip's leak budget.
+type MaskedAccount struct {
+	Author, MessageKey [32]byte
+	Sequence           uint32
+	Masked             [33]byte
+}
+
+// ArchivedBudgets has the markers and accounts of removed frames, oldest first.
+type ArchivedBudgets struct {
+	Markers  [][16]byte
+	Accounts []MaskedAccount
+}
+
+type archive struct {
+	// flushMutex serializes the writes, and precedes mutex.
+	flushMutex sync.Mutex
+
+	mutex    sync.Mutex
+	archiver Archiver
+	// archivedEnd follows the entries that archiver has had.
+	archivedEnd inbox.Position
+	isArchiving bool
+	// hidden has the results of archiver that hiddenPositions lacks, in ascending order.
+	hidden []inbox.Position
+	// changes has the content of the files that are not written yet, and nil for those that are not removed yet.
+	changes map[string]*[]byte
+}
+
+// SetArchiver must precede the first SetRetention.
+func (store *Store) SetArchiver(archiver Archiver) {
+	store.log.archive.mutex.Lock()
+	defer store.log.archive.mutex.Unlock()
+	store.log.archive.archiver = archiver
+}
+
+// limitRemoval returns the part of start that the Archiver permits, and runs it for the rest without waiting.
+func (log *diskLog) limitRemoval(start inbox.Position) inbox.Position {
+	archive, first := &log.archive, log.Start()
+	archive.mutex.Lock()
+	defer archive.mutex.Unlock()
+	if first = max(first, archive.archivedEnd); archive.archiver == nil || start <= first {
+		return start
+	}
+	if archiver := archive.archiver; !archive.isArchiving {
+		archive.isArchiving = true
+		log.goroutines.Go(func() { log.runArchiver(archiver, first, start) })
+	}
+	return first
+}
+
+func (log *diskLog) runArchiver(archiver Archiver, first, end inbox.Position) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-log.stopped:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	hidden, err := archiver(ctx, first, end)
+	for ; err != nil; hidden, err = archiver(ctx, first, end) { // Readers get the error from their own calls.
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(retryInterval):
+		}
+	}
+	log.archive.mutex.Lock()
+	defer log.archive.mutex.Unlock()
+	log.archive.archivedEnd, log.archive.isArchiving = end, false
+	log.archive.hidden = append(log.archive.hidden, hidden...)
+	log.maintenanceSignal.send()
+}
+
+// takeHidden returns the Archiver's hidden positions before end, once.
+func (archive *archive) takeHidden(end inbox.Position) (positions []inbox.Position) {
+	archive.mutex.Lock()
+	defer archive.mutex.Unlock()
+	count, _ := slices.BinarySearch(archive.hidden, end)
+	positions, archive.hidden = archive.hidden[:count:count], archive.hidden[count:]
+	return positions
+}
+
+func (log *diskLog) getArchivePath(name string) string {
+	return filepath.Join(filepath.Dir(log.directory), archiveDirectoryName, name)
+}
+
+// changeArchiveFile removes the file if data is nil. A change that fails stays in memory, where readers find it, and
+// the maintenance goroutine reports and repeats it. Retention goes on meanwhile, because that frees a full disk.
+func (log *diskLog) changeArchiveFile(name string, data *[]byte) {
+	log.archive.mutex.Lock()
+	if log.archive.changes == nil {
+		log.archive.changes = map[string]*[]byte{}
+	}
+	log.archive.changes[name] = data
+	log.archive.mutex.Unlock()
+	_ = log.flushArchive()
+}
+
+// flushArchive removes a file only after all writes, which may have parts of it.
+func (log *diskLog) flushArchive() error {
+	archive, files := &log.archive, log.options.files
+	archive.flushMutex.Lock()
+	defer archive.flushMutex.Unlock()
+	archive.mutex.Lock()
+	changes := maps.Clone(archive.changes)
+	archive.mutex.Unlock()
+	for _, isRemoval := range []bool{false, true} {
+		for _, name := range slices.Sorted(maps.Keys(changes)) {
+			var err error
+			if data, path := changes[name], log.getArchivePath(name); (data == nil) != isRemoval {
+				continue
+			} else if isRemoval {
+				err = removeIfExists(files, path)
+			} else if err = files.makeDirectory(filepath.Dir(path)); err == nil {
+				err = errors.Join(replaceFile(files, path, *data, fileMode), files.syncDirectory(filepath.Dir(log.directory)))
+			}
+			if err != nil {
+				return fmt.Errorf("write the archive of amendments: %w", err)
+			}
+			archive.mutex.Lock()
+			if archive.changes[name] == changes[name] {
+				delete(archive.changes, name)
+			}
+			archive.mutex.Unlock()
+		}
+	}
+	return nil
+}
+
+func (log *diskLog) readArchiveFile(name string) ([]byte, error) {
+	log.archive.mutex.Lock()
+	data, isChanged := log.archive.changes[name]
+	log.archive.mutex.Unlock()
+	switch {
+	case !isChanged:
+		return readFile(log.options.files, log.getArchivePath(name))
+	case data == nil:
+		return nil, fs.ErrNotExist
+	}
+	return *data, nil
+}
+
+// ListChunks returns the numbers of the archive's chunks in ascending order. It must not run during a change of the archive.
+func (store *Store) ListChunks() (numbers []ChunkNumber, err error) {
+	log := store.log
+	log.archive.mutex.Lock()
+	changes := maps.Clone(log.archive.changes)
+	log.archive.mutex.Unlock()
+	names, err := log.options.files.listDirectory(log.getArchivePath(""))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("list the archive of amendments: %w", err)
+	}
+	for _, name := range slices.AppendSeq(names, maps.Keys(changes)) {
+		data, isChanged := changes[name]
+		if number, err := strconv.ParseUint(name, 10, 32); err == nil && (!isChanged || data != nil) {
+			numbers = append(numbers, ChunkNumber(number))
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers), nil
+}
+
+// ReadChunk returns no entries for a missing chunk, and an error for a damaged one.
+func (store *Store) ReadChunk(number ChunkNumber) (entries []Entry, err error) {
+	data, err := store.log.readArchiveFile(number.formatName())
+	if err == nil {
+		entries, err = store.amendments.decodeItems(data)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w", store.log.getArchivePath(number.formatName()), err)
+	}
+	return entries, nil
+}
+
+// WriteChunk replaces a chunk by entries, each of which must have a Message. Err reports a failure.
+func (store *Store) WriteChunk(number ChunkNumber, entries []Entry) {
+	store.log.changeArchiveFile(number.formatName(), new(store.amendments.encodeItems(entries)))
+}
+
+// RemoveChunk takes effect on the disk after every earlier WriteChunk. Err reports a failure.
+func (store *Store) RemoveChunk(number ChunkNumber) {
+	store.log.changeArchiveFile(number.formatName(), nil)
+}
+
+// FlushArchive returns nil if every change of the archive is durable.
+func (store *Store) FlushArchive() error { return store.log.flushArchive() }
+
+// ReadArchivedBudgets returns none if their file is unreadable, because a secret's holder has a count too.
+func (store *Store) ReadArchivedBudgets() ArchivedBudgets {
+	data, _ := store.log.readArchiveFile(budgetsName) // Incomplete data fails its checksum.
+	input := &decoder{}
+	input.remaining, input.err = decodeDocument(budgetsMagic, store.log.options.Network, data)
+	if budgets := (ArchivedBudgets{decodeList[[16]byte](input), decodeList[MaskedAccount](input)}); input.finish() == nil {
+		return budgets
+	}
+	return ArchivedBudgets{}
+}
+
+// WriteArchivedBudgets replaces their file. Err reports a failure.
+func (store *Store) WriteArchivedBudgets(budgets ArchivedBudgets) {
+	body := appendList(appendList(nil, budgets.Markers), budgets.Accounts)
+	store.log.changeArchiveFile(budgetsName, new(encodeDocument(budgetsMagic, store.log.options.Network, body)))
+}
+
+// GetRemovedUntil returns the append time of the last entry that retention has removed.
+func (store *Store) GetRemovedUntil() clock.Network {
+	store.log.mutex.Lock()
+	defer store.log.mutex.Unlock()
+	return store.log.root.RemovedUntil
+}
