@@ -60,6 +60,9 @@ func TestExcusesCoverOnlyTheirOwnCase(t *testing.T) {
 			f.deliver(0, 1, 8*second, 1)
 		}},
 		{"colluder's channel in order", "", func(f *fixture) { f.deliverOfColluder(0, 1, 2, 3) }},
+		{"colluder's sequence falls", "P3 deliveries of a colluder's", func(f *fixture) { f.deliverOfColluder(0, 1, 2, 3, 2) }},
+		{"colluder's message twice", "P3 deliveries of a colluder's", func(f *fixture) { f.deliverOfColluder(0, 1, 1) }},
+		{"colluder's sequence is skipped", "P3 deliveries of a colluder's", func(f *fixture) { f.deliverOfColluder(0, 1, 3) }},
 		{"gap after disks were lost and refilled in turn", "P1 gaps although", func(f *fixture) {
 			f.plan.RequiresRecovery = true
 			for peer := range 600 {

@@ -130,7 +130,8 @@ func (checker *Checker) checkOrder(report *Report, excesses excesses) {
 	}
 	report.Reordered = report.addViolation("P3", "deliveries after a later broadcast of the same channel", inverted) +
 		report.addViolation("P3", "deliveries that skip a predecessor without a gap, or that a gap had ruled out", skipped) +
-		report.addViolation("P3", "broadcasts whose tag or sequence contradicts the order of storage", misnumbered)
+		report.addViolation("P3", "broadcasts whose tag or sequence contradicts the order of storage", misnumbered) +
+		report.addViolation("P3", "deliveries of a colluder's messages that repeat, lower or silently skip a sequence", ofColluders)
 }
 
 // countUnremovedSkips counts the skips whose predecessor was submitted after the end of the retention gap.
