@@ -27,7 +27,9 @@ func (g *generator) writeFaults() {
 	if g.hasDirectoryFaults {
 		g.writeDirectoryFaults()
 	}
-	if g.hasLongSuspend {
+	if g.dayCount > 0 {
+		g.writeDays()
+	} else if g.hasLongSuspend {
 		g.writeLongSuspend()
 	}
 }

@@ -30,7 +30,7 @@ func TestFirstSeedsKeepThePromises(t *testing.T) {
 
 func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 	var documents strings.Builder
-	for seed := range uint64(300) {
+	for seed := range uint64(600) {
 		document := Generate(seed)
 		if Generate(seed) != document {
 			t.Fatalf("seed %d gave two different scenarios", seed)
@@ -41,8 +41,9 @@ func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 		"full_disk" "read_error" "stale_roster" "partition" "kept" "torn" "rolled_back" "empty" "both" "inbound" "outbound" "accepted" "pending"
 		duplication slow_share nat_share far_off_share mean_duration_s max_age_s max_broadcast_rate burst_share
 		unlimited next_after_accept "suspend" large_network_rules burst_window_s
-		merge_layer thinning_layer quiet_skip_count "directory_replacement" directories`)
-	features = append(features, "large_network_size = 2000", "large_network_size = 50000")
+		merge_layer thinning_layer quiet_skip_count "directory_replacement" directories
+		slow_download_mbit public token_threshold_percent`)
+	features = append(features, "large_network_size = 2000", "large_network_size = 50000", "uplink_mbit = 3\n", "duration_s = 3000\n")
 	for _, behavior := range adversary.ListBehaviors() {
 		features = append(features, `behavior = "`+behavior+`"`)
 	}

@@ -25,11 +25,14 @@ const (
 	injectorSeedInterval = 10
 	// Every directorySeedInterval-th has further faults of the directories, and may have a corrupt one.
 	directorySeedInterval = 3
+	// overloadUplinkMbit is every uplink of a schedule with an overload.
+	overloadUplinkMbit = 3
 )
 
 // generator writes one scenario document. Each feature is absent from most
 // documents, so that no feature always hides the bugs of another.
 type generator struct {
+	conditions
 	random    *rand.Rand
 	document  strings.Builder
 	peerCount int
@@ -56,7 +59,10 @@ type generator struct {
 func Generate(seed uint64) string {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for {
-		candidate := &generator{random: random, hasInjector: seed%injectorSeedInterval == 0, hasDirectoryFaults: seed%directorySeedInterval == 0}
+		candidate := &generator{
+			conditions: sampleConditions(seed), random: random,
+			hasInjector: seed%injectorSeedInterval == 0, hasDirectoryFaults: seed%directorySeedInterval == 0,
+		}
 		candidate.writeScenario(seed)
 		document := candidate.document.String()
 		// Shares are rounded to peers, so only the plan shows whether they fit.
@@ -99,6 +105,11 @@ func isBelowBoundAtEnd(plan *scenario.Plan) bool {
 
 func (g *generator) writeScenario(seed uint64) {
 	g.peerCount = int(g.sampleLogUniform(8, choose(g, 24.0, 24, 48, 100)) + 0.5)
+	if g.closesHours {
+		g.peerCount = min(g.peerCount, 9)
+	} else if g.hasOverload {
+		g.peerCount = min(g.peerCount, 32)
+	}
 	g.duration = g.sampleUniform(15, min(150, max(20, peerSecondBudget/float64(g.peerCount))))
 	g.writeKey("description", fmt.Sprintf("Random fault schedule %d", seed))
 	g.writeKey("peers", g.peerCount)
@@ -111,9 +122,9 @@ func (g *generator) writeScenario(seed uint64) {
 		g.writeKey("large_network_rules", true)
 		g.writeKey("large_network_size", [...]int{50_000, 2000}[g.peerCount%2])
 	}
-	g.hasLongSuspend = g.sampleChance(0.06)
+	g.hasLongSuspend = g.sampleChance(0.06) || g.dayCount > 0
 	g.writeKeyWithChance(0.3, "peers_per_host", 1+g.random.IntN(g.peerCount/3))
-	if !g.hasInjector {
+	if !g.hasInjector && !g.hasPermanentTokens {
 		g.writeKeyWithChance(0.2, "no_directory", true)
 	}
 	g.writeParameters()
@@ -128,6 +139,9 @@ func (g *generator) writeParameters() {
 	g.writeHeader("[parameters]")
 	isThinned := g.writeTree()
 	g.writeKeyWithChance(0.2, "max_channel_length", 2+g.random.IntN(15))
+	if g.hasPermanentTokens {
+		g.writeKey("token_threshold_percent", 0)
+	}
 	g.maxRate = 15
 	if g.hasInjector {
 		g.writeKey("max_broadcast_rate", choose(g, 10, 20))
@@ -144,8 +158,17 @@ func (g *generator) writeNetwork() {
 	g.writeKeyWithChance(0.4, "jitter_ms", g.sampleUniform(1, 30))
 	g.writeKeyWithChance(0.4, "loss", choose(g, 0.005, 0.02, 0.05))
 	g.writeKeyWithChance(0.2, "duplication", choose(g, 0.02, 0.3))
-	g.writeKeyWithChance(0.4, "uplink_mbit", []int{20, 50})
-	g.writeKeyWithChance(0.25, "slow_share", g.sampleUniform(0.05, 0.3))
+	if g.hasOverload {
+		g.writeKey("uplink_mbit", overloadUplinkMbit)
+	} else {
+		g.writeKeyWithChance(0.4, "uplink_mbit", []int{20, 50})
+	}
+	if g.hasDownloadBudgets {
+		g.writeKey("slow_share", g.sampleUniform(0.1, 0.3))
+		g.writeKey("slow_download_mbit", choose(g, 0.9, 2))
+	} else {
+		g.writeKeyWithChance(0.25, "slow_share", g.sampleUniform(0.05, 0.3))
+	}
 	g.writeKeyWithChance(0.25, "nat_share", g.sampleUniform(0.05, 0.4))
 }
 

@@ -8,6 +8,9 @@ func (g *generator) writeWorkload() {
 	for range phaseCount {
 		g.writePhase(g.duration / float64(phaseCount))
 	}
+	if g.hasOverload {
+		g.writeOverload()
+	}
 }
 
 func (g *generator) writePhase(duration float64) {
@@ -26,7 +29,12 @@ func (g *generator) writeChannels() {
 	length := choose(g, 2, 3, 6, 20)
 	g.writeKey("channel_share", g.sampleUniform(0.3, 1))
 	g.writeKey("channel_length", length)
-	g.writeKeyWithChance(0.6, "unlimited", true)
+	if g.hasPublicChannels {
+		g.writeKey("unlimited", true)
+		g.writeKeyWithChance(0.7, "public", true)
+	} else {
+		g.writeKeyWithChance(0.6, "unlimited", true)
+	}
 	// A channel that spans the workload has predecessors on both sides of a fault.
 	g.writeKey("channel_spacing_s", choose(g, 0, 0.3, g.duration/float64(2*length), g.duration/float64(length)))
 	g.writeKeyWithChance(0.3, "next_after_accept", true)
