@@ -27,7 +27,7 @@ func sampleConditions(seed uint64) conditions {
 	case value < 0.03:
 		sampled.hasOverload = true
 	case value < 0.1:
-		sampled.dayCount, sampled.closesHours = 2+random.IntN(2), value < 0.04
+		sampled.dayCount, sampled.closesHours = 2+random.IntN(2), value < 0.034
 	}
 	return sampled
 }
