@@ -180,8 +180,14 @@ func (checker *Checker) checkProgress(report *Report, index listingIndex) {
 			recorder := &checker.recorders[peer]
 			validEnd := lastEpoch.GetValidEnd(recorder.epoch)
 			for number, position := range positions {
-				if !recorder.hasLogged(number) && position < validEnd && checker.broadcasts[number].submittedAt > recorder.removedUntil &&
-					recorder.delivered.Contains(position) && !recorder.hasSkipped(index.ids[position]) {
+				record := &checker.broadcasts[number]
+				if recorder.hasLogged(number) || position >= validEnd || record.submittedAt <= recorder.removedUntil ||
+					!recorder.delivered.Contains(position) || recorder.hasSkipped(index.ids[position]) {
+					continue
+				}
+				// A new epoch can list a broadcast again that a channel gap has ruled out.
+				isListedAgain := index.placements[number].listedAt < lastEpoch.at && position >= lastEpoch.Base.Listed.End
+				if !isListedAgain || !recorder.hasChannelGap(record.receipt.tag, record.receipt.sequence) {
 					skipped[peer].add(1, "peer %d, position %d", peer, position)
 				}
 			}

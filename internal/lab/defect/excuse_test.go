@@ -103,3 +103,32 @@ func TestDeferralWithinTheHourOfSubmissionExtendsNoLimit(t *testing.T) {
 func TestRetentionExcusesNoFailureOfAYoungBroadcast(t *testing.T) {
 	requireDetection(t, "require_recovery = true\nretention = {max_age_s = 60}"+network, newReceiptEditor(failInsteadOfAccepting), "broadcasts that failed")
 }
+
+func TestForkExcusesOnlyItsOwnBroadcasts(t *testing.T) {
+	const rollback = `fault = [{kind = "restart_all", at_s = 20, duration_s = 1, disk = "rolled_back", rollback_s = 5}]`
+	result, err := sim.Run(t.Context(), scenariotest.ParsePlan(t, rollback+network), sim.Options{WorkerCount: 1, WrapCore: newReceiptEditor(acceptEarly)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := result.Report.FormatSummary(); !strings.Contains(summary, "the chain has forked") || !strings.Contains(summary, "BROKEN I4") {
+		t.Errorf("expected a permitted fork, and a violation of I4:\n%s", summary)
+	}
+}
+
+// poolInflater reports a pool beyond its bound during the first 30 s of its process.
+type poolInflater struct {
+	node.Core
+	startedAt clock.Local
+}
+
+func (core poolInflater) GetStatus(now clock.Local) node.Status {
+	status := core.Core.GetStatus(now)
+	if now.Sub(core.startedAt) < 30*time.Second {
+		status.Chain.PooledCount += 1 << 20
+	}
+	return status
+}
+
+func TestPoolIsSampledBeforeTheDrain(t *testing.T) {
+	requireDetection(t, network, func(core node.Core, _ node.Config) node.Core { return poolInflater{core, core.NextTick()} }, "I11")
+}
