@@ -36,7 +36,7 @@ const (
 	targetLoad    = 1.1
 	toleratedLoad = 1.2
 	// A node that is congestionLag behind its neighbors sees saturated uplinks. The
-	// usual lag is under 1 s. Beyond maxQueueLag, the node rather has a fault of its own.
+	// usual lag is under 1 s. A lag beyond maxQueueLag counts as that much.
 	congestionLag = 2 * time.Second
 	maxQueueLag   = 20 * time.Second
 	// queueDelayPerLag converts the lag, which covers the last hops, into the time that
@@ -95,6 +95,7 @@ type Meter struct {
 	sheddingCheck sheddingCheck
 	cursor        chainCursor
 	uplink        uplinkLoad
+	throughput    throughput
 }
 
 // signature counts recent broadcasts, and how many were in the best half, quarter
@@ -154,7 +155,9 @@ func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration
 func (meter *Meter) GetProbability() float64 { return meter.probabilities[len(meter.probabilities)-1] }
 
 // GetFloor returns the probability that stays within capacity even if every node has a broadcast waiting.
-func (meter *Meter) GetFloor() float64 { return min(meter.capacity/meter.treesPerSecond, 1) }
+func (meter *Meter) GetFloor() float64 { return min(meter.getUsableCapacity()/meter.treesPerSecond, 1) }
+
+func (meter *Meter) getUsableCapacity() float64 { return meter.throughput.getCapacity(meter.capacity) }
 
 // GetSubmissionProbability returns the share of submissions to admit.
 func (meter *Meter) GetSubmissionProbability() float64 {
@@ -191,6 +194,7 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	isCredible := meter.sheddingCheck.verifyLoad(now, hasSignature, meter.rate/meter.capacity)
 	isShedding := hasSignature && (isCredible || meter.hasBacklog())
 	broadcastCount := meter.broadcastCount
+	lag = min(lag, maxQueueLag)
 	meter.samples = append(meter.samples, sample{now, broadcastCount, lag})
 	if len(meter.samples) <= rateSampleCount {
 		return
@@ -199,9 +203,11 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	meter.rate = float64(broadcastCount-first.broadcastCount) / now.Sub(first.takenAt).Seconds()
 	meter.samples = slices.Delete(meter.samples, 0, 1)
 
+	isCongested := lag > congestionLag && meter.rate >= minCapacityShare*meter.capacity
+	meter.throughput.update(meter.rate, meter.capacity, isCongested)
 	floor := meter.GetFloor()
 	var probability float64
-	switch isCongested := lag > congestionLag && lag <= maxQueueLag && meter.rate >= meter.capacity/2; {
+	switch {
 	case isShedding:
 		meter.handleFlashCrowd(floor)
 		probability = meter.GetProbability()
@@ -265,7 +271,7 @@ func (meter *Meter) followBacklog(lag time.Duration, isCongested bool) float64 {
 	arrivedSeconds := max(b.admittedSeconds-inFlightSeconds, 0)
 	secondsPerBroadcast := arrivedSeconds / (b.arrivedCount + 1)
 	b.admittedSeconds, b.arrivedCount = b.admittedSeconds-arrivedSeconds/demandMemoryCount, b.arrivedCount*(1-1.0/demandMemoryCount)
-	load := meter.capacity
+	load := meter.getUsableCapacity()
 	if b.remainingCount--; isCongested {
 		if b.remainingCount < meter.lagCount-1 {
 			b.laterSeconds = 0
@@ -314,8 +320,8 @@ func (s *signature) detectShedding(capacity int) (isShedding bool) {
 // at each update until its effect arrives.
 func (meter *Meter) followRate(rate float64) float64 {
 	observedEnd, present := len(meter.probabilities)-meter.lagCount+observedCount, meter.GetProbability()
-	lowest := slices.Min(meter.getLagged()[:observedCount]) * min(targetLoad*meter.capacity/rate, growthPerLag)
-	highest := slices.Max(meter.probabilities[observedEnd-observedCount-meter.retryCount:observedEnd]) * toleratedLoad * meter.capacity / rate
+	lowest := slices.Min(meter.getLagged()[:observedCount]) * min(targetLoad*meter.getUsableCapacity()/rate, growthPerLag)
+	highest := slices.Max(meter.probabilities[observedEnd-observedCount-meter.retryCount:observedEnd]) * toleratedLoad * meter.getUsableCapacity() / rate
 	return min(max(present, lowest), highest, present*growthPerUpdate, 1)
 }
 

@@ -129,8 +129,30 @@ func TestSaturatedUplinksDrainWithoutIdling(t *testing.T) {
 	}
 }
 
+func TestAdmissionFollowsUplinksThatCarryLessThanTheCapacity(t *testing.T) {
+	for _, maxRate := range []float64{0.1 * capacity, 0.25 * capacity, 0.45 * capacity, 0.8 * capacity} {
+		for _, demand := range []float64{1.3 * maxRate, 4 * maxRate} {
+			n := newNetworkWithLag(t, 3800*time.Millisecond, 5)
+			n.maxRate = maxRate
+			n.offer(maxRate/2, 20)
+			n.offer(demand, 120)
+			deliveredCount, maxQueueSeconds := 0.0, 0
+			for range 300 {
+				n.offer(demand, 1)
+				deliveredCount, maxQueueSeconds = deliveredCount+n.delivered[len(n.delivered)-1], max(maxQueueSeconds, len(n.queue))
+			}
+			if maxQueueSeconds > 10 || deliveredCount < 0.7*300*maxRate {
+				t.Errorf("maxRate %v, demand %v: the queue grew to %d s, and %.0f a second were delivered", maxRate, demand, maxQueueSeconds, deliveredCount/300)
+			}
+			if n.offer(maxRate/4, 60); n.GetProbability() != 1 {
+				t.Errorf("maxRate %v, demand %v: the probability is %v a minute after the overload", maxRate, demand, n.GetProbability())
+			}
+		}
+	}
+}
+
 func TestCongestionLowersAdmissionOnlyUnderLoad(t *testing.T) {
-	for demand, isLimited := range map[float64]bool{0.2 * capacity: false, 0.9 * capacity: true} {
+	for demand, isLimited := range map[float64]bool{0.05 * capacity: false, 0.2 * capacity: true, 0.9 * capacity: true} {
 		n := newNetwork(t)
 		n.offer(demand, 20)
 		n.ownLag = 3 * time.Second
