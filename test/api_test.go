@@ -83,7 +83,7 @@ func runGoExample(ctx context.Context, t *testing.T, node devnet.Node) {
 	checkNoError(t, err)
 	command := exec.CommandContext(ctx, "bash", "-ec", string(blocks[2]))
 	command.Dir = t.TempDir()
-	command.Env = append(os.Environ(), "GOPROXY=off", "GOFLAGS=", "SOURCE="+sourceDirectory, "URL="+node.Config.APIURL(), "TOKEN="+node.Config.APIToken)
+	command.Env = append(os.Environ(), "GOFLAGS=", "SOURCE="+sourceDirectory, "URL="+node.Config.APIURL(), "TOKEN="+node.Config.APIToken)
 	checkNoError(t, os.WriteFile(filepath.Join(command.Dir, "main.go"), blocks[1], 0o600))
 	if output, err := command.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("The tip is accepted")) {
 		t.Errorf("the example printed %q with error %v; expected an accepted tip", output, err)

@@ -1,0 +1,40 @@
+package histories
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"treecast/internal/core/node"
+	"treecast/internal/lab/sim"
+	"treecast/internal/testutil/knownbug"
+	"treecast/internal/testutil/scenariotest"
+)
+
+// A reader returns with a download of 100 s. The senders that crashed during the load return 15 s later.
+func TestTipThatAReturningSenderAcceptsReachesAReturningReaderInTime(t *testing.T) {
+	t.Parallel()
+	plan := scenariotest.ParsePlan(t, network+`
+		drain_limit_s = 300
+		fault = [{kind = "crash", at_s = 0, duration_s = 205, share = 0.05}, {kind = "crash", at_s = 140, duration_s = 80, share = 0.2}]
+		phase = [{duration_s = 200, rate = 16, payload_size = 4096}]
+		parameters = {fanout = [2]}`)
+	reader := plan.Events[0].Peers[0]
+	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
+		if config.Self == reader {
+			return &slowDownlink{Core: core}
+		}
+		return core
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lateErr error
+	for _, violation := range result.Report.Violations {
+		if violation.Promise != "P1" || !strings.Contains(violation.Message, "after more than 30 s") {
+			t.Fatalf("expected only late deliveries:\n%s", result.Report.FormatSummary())
+		}
+		lateErr = errors.New(violation.Message)
+	}
+	knownbug.ExpectFailure(t, "late-report-outruns-catch-up", lateErr)
+}
