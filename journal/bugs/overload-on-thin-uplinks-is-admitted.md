@@ -6,21 +6,23 @@ Found by an independent test of the core, in simulations: 700 tips/s of 4,096 by
 
 **Cause.** Those uplinks carry about 115 tips/s, and `max_broadcast_rate` is 500. The meter took a lag for congestion only above half of that parameter and below 20 s, and never admitted less than the parameter's share of all trees.
 
-**Fix.** Admission does not exceed what gossip carries. `throughput` takes the rate during a congestion for what the uplinks carry, and 70% of it replaces the parameter as the meter's capacity. The rest serves
+**Fix.** Admission does not exceed what gossip carries. `throughput` takes the rate during a lasting backlog for what the uplinks carry, and 70% of it replaces the parameter as the meter's capacity. The rest serves
 the history of returning nodes. The estimate rises by 1% a second afterwards. A lag of any length counts, from a sixteenth of `max_broadcast_rate` on.
 
 A desk's own slow link must not count as congestion at such low rates. So while heads arrive, the lag counts only as far as the head itself shows replication to lag.
 A corrupt leader can fake that, but not the overdue offers of most of a node's neighbors. Leaves still shed by the parameter, so that they agree.
 
-| Seed 1, one run each | Accepted | Busy | Late | Release to 99%, p50 |
-|---|---|---|---|---|
-| Before | 24,979 | 40,983 | 8,978 | 51 s |
-| 60% of the measured rate | 21,450 | 44,676 | 89 | 6.6 s |
-| 70% | 19,064 | 47,406 | 53 | 7.1 s |
+| Seed 1, one run each | Accepted | Busy | Late | Release to 99%, p50 | Verdict |
+|---|---|---|---|---|---|
+| Before | 24,979 | 40,983 | 8,978 | 51 s | |
+| 60% of the rate, from the first second of a backlog | 21,450 | 44,676 | 89 | 6.6 s | Below the 80% that saturated uplinks must keep delivering |
+| 70% | 19,222 | 47,293 | 27 | 7.3 s | `AllLinksStallAt40Percent` failed: a stall of 7.5 s looked like saturation |
+| 70% after 8 s of backlog, with a second of the head's lag excused | 22,112 | 44,054 | 99 | 9.8 s | It reacted only after 60 s |
+| The same without that second | 24,464 | 41,555 | 202 | 8.3 s | Taken. It reacts within 28 s |
 
-60% fails the existing requirement that saturated uplinks keep delivering 80% of the capacity. The tips that are still late have [another cause](late-report-outruns-catch-up.md).
+**What remains.** The scenario still breaks P1. In a run with 53 late tips, each of the 14 that we looked at had first been delivered 18 to 96 s before its acceptance, which is [another bug](late-report-outruns-catch-up.md).
+The 202 were not examined. No run on real processes has shown the bug or the fix.
 
-**Cost.** Fewer tips are accepted during and just after such an overload. Each node has its own estimate, so one that has just started admits more than the others until it sees the congestion.
+**Cost.** Each node has its own estimate, so one that has just started admits more than the others until it sees the backlog. After the overload, 1,384 of 4,702 submissions were refused, instead of 314.
 
-**Test.** `TestAdmissionFollowsUplinksThatCarryLessThanTheCapacity`, whose queue grew to 96 to 312 s before. `TestCongestionLowersAdmissionOnlyUnderLoad` required that congestion at a fifth of the capacity
-be ignored, which is this bug. It now requires the opposite there, and has a twentieth for the idle case.
+**Test.** `TestAdmissionFollowsUplinksThatCarryLessThanTheCapacity`. Its queue grew to 96 to 312 s before, and now to 11 s.

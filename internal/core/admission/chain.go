@@ -45,9 +45,9 @@ func (meter *Meter) FollowChain(now clock.Instant, received *inbox.Inbox, gossip
 	cursor.pooledCount, cursor.serial = received.CountPooled(), received.GetLastSerial()
 	meter.broadcastCount += uint64(max(count, 0))
 	meter.uplink.recordArrivals(now.Local, max(count, 0), gossipLag)
-	observedAt := now.Network
+	replicationLag := now.Network.Sub(head.ReplicatedTime) - usualReplicationLag
 	if received.Chain.IsFresh(now.Local) { // The head's age may then be due to this node's own link.
-		observedAt = head.Time
+		replicationLag = head.Time.Sub(head.ReplicatedTime)
 	}
-	meter.update(now.Local, min(gossipLag, max(observedAt.Sub(head.ReplicatedTime)-usualReplicationLag, 0)))
+	meter.update(now.Local, min(gossipLag, max(replicationLag, 0)))
 }

@@ -203,8 +203,8 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	meter.rate = float64(broadcastCount-first.broadcastCount) / now.Sub(first.takenAt).Seconds()
 	meter.samples = slices.Delete(meter.samples, 0, 1)
 
-	isCongested := lag > congestionLag && meter.rate >= minCapacityShare*meter.capacity
-	meter.throughput.update(meter.rate, meter.capacity, isCongested)
+	meter.throughput.update(meter.rate, meter.capacity, lag > congestionLag)
+	isCongested := meter.throughput.isSaturated || lag > congestionLag && meter.rate >= meter.capacity/2
 	floor := meter.GetFloor()
 	var probability float64
 	switch {

@@ -1,0 +1,12 @@
+# What the correctness fixes cost
+
+Each bug's entry has the costs that only its fix has. This one has the measurements of whole commits against 25a6ab51.
+
+## CPU time
+
+`treecast-lab cost --nodes 32 --duration 30s`, with `--rate 200` and `--rate 0` at once on 16 cores each of an idle machine with 32 AMD EPYC cores. The commits ran alternately, three times each.
+
+| Commit | CPU per delivery at 200 tips/s | Share of a core when idle | Largest PSS at 200 tips/s |
+|---|---|---|---|
+| 25a6ab51 | 107, 115 and 130 µs | 0.82 to 0.84% | 20 to 21 MiB |
+| 48a64b2c, which [writes the outbox every second and has 8 processors](bugs/outbox-writes-name-sender.md) | 125, 127 and 130 µs | 1.09 to 1.10% | 22 to 23 MiB |
