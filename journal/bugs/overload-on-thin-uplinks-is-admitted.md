@@ -10,7 +10,7 @@ Found by an independent test of the core, in simulations: 700 tips/s of 4,096 by
 the history of returning nodes. The estimate rises by 1% a second afterwards. A lag of any length counts, from a sixteenth of `max_broadcast_rate` on.
 
 A desk's own slow link must not count as congestion at such low rates. So while heads arrive, the lag counts only as far as the head itself shows replication to lag.
-A corrupt leader can fake that, but not the overdue offers of most of a node's neighbors. Leaves still shed by the parameter, so that they agree.
+A corrupt leader can fake that, but not the overdue offers of most of a node's neighbors. A desk with a download budget ignores its lag, which throttled it in `TestBudgetedSenderEndsItsTreesWithoutDirectories`. Leaves still shed by the parameter, so that they agree.
 
 | Seed 1, one run each | Accepted | Busy | Late | Release to 99%, p50 | Verdict |
 |---|---|---|---|---|---|
@@ -21,7 +21,7 @@ A corrupt leader can fake that, but not the overdue offers of most of a node's n
 | The same without that second | 24,464 | 41,555 | 202 | 8.3 s | Taken. It reacts within 28 s |
 
 **What remains.** The scenario still breaks P1. In a run with 53 late tips, each of the 14 that we looked at had first been delivered 18 to 96 s before its acceptance, which is [another bug](late-report-outruns-catch-up.md).
-The 202 were not examined. No run on real processes has shown the bug or the fix.
+The 202 were not examined. Among 1,000 peers the fix changes nothing (285 late tips with seed 4, against 287): gossip keeps up there, and the tips queue for minutes at their senders, whose trees are the limit. No run on real processes has shown the bug or the fix.
 
 **Cost.** Each node has its own estimate, so one that has just started admits more than the others until it sees the backlog. After the overload, 1,384 of 4,702 submissions were refused, instead of 314.
 

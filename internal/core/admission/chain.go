@@ -49,5 +49,8 @@ func (meter *Meter) FollowChain(now clock.Instant, received *inbox.Inbox, gossip
 	if received.Chain.IsFresh(now.Local) { // The head's age may then be due to this node's own link.
 		replicationLag = head.Time.Sub(head.ReplicatedTime)
 	}
+	if received.Budget.IsLimited() { // Offers then wait by this node's own choice.
+		gossipLag = 0
+	}
 	meter.update(now.Local, min(gossipLag, max(replicationLag, 0)))
 }
