@@ -65,7 +65,6 @@ func TestPositiveControls(t *testing.T) {
 		{"split-views", "split_view", "missed_attempt"},
 		{"late-acceptance-warm", "late_acceptance", "combined"},
 		{"counted-copies", "root_copies", "missed_attempt"},
-		{"signed-hour", "signed_hour", "crash_time"},
 		{"never-pull", "never_pull", "first_spy"},
 		{"frequent-sender", "frequent_sender", "combined"},
 		{"stopping-desks", "silent_end", "root_copies"},
@@ -102,27 +101,37 @@ func TestOneDirectoryCannotSplitTheViews(t *testing.T) {
 // One run of this control has about 75 channels, which are too few for significance.
 func TestShortLateAcceptanceControlOverPooledSeeds(t *testing.T) {
 	t.Parallel()
-	var shares [12]map[string]checker.NamedShare
+	checkPooledControl(t, "late-acceptance", 12, 8, "late_acceptance", "combined")
+}
+
+// One run of this control names 9 to 15% of about 220 tips, which chance can bring below significance.
+func TestSignedHourControlOverPooledSeeds(t *testing.T) {
+	t.Parallel()
+	checkPooledControl(t, "signed-hour", 3, 1, "signed_hour", "crash_time")
+}
+
+// checkPooledControl is TestPositiveControls for the sum of seedCount runs, whose channels have channelLength.
+func checkPooledControl(t *testing.T, control string, seedCount int, channelLength float64, estimator, simplerEstimator string) {
+	shares := make([]map[string]checker.NamedShare, seedCount)
 	t.Run("seeds", func(t *testing.T) {
 		for index := range shares {
 			t.Run(strconv.Itoa(index+1), func(t *testing.T) {
 				t.Parallel()
-				_, report, _ := simulate(t, "late-acceptance", 1, func(edited *scenario.Scenario) { edited.Seed = uint64(index + 1) })
+				_, report, _ := simulate(t, control, 1, func(edited *scenario.Scenario) { edited.Seed = uint64(index + 1) })
 				shares[index] = report.NamedShareDetails.ByEstimator
 			})
 		}
 	})
 	poolShares := func(name string) checker.NamedShare {
-		const channelLength = 8
 		namedCount, sampleCount := 0, 0
 		for _, run := range shares {
 			namedCount, sampleCount = namedCount+run[name].NamedCount, sampleCount+run[name].SampleCount
 		}
 		return checker.NewNamedShare(name, namedCount, sampleCount, float64(sampleCount)/channelLength)
 	}
-	named, simpler := poolShares("late_acceptance"), poolShares("combined")
+	named, simpler := poolShares(estimator), poolShares(simplerEstimator)
 	if t.Logf("%s, %s", named, simpler); named.Low <= checker.MaxNamedShare || named.Share <= simpler.Share {
-		t.Error("late_acceptance is not significantly above 5%, or not above combined")
+		t.Errorf("%s is not significantly above 5%%, or not above %s", estimator, simplerEstimator)
 	}
 }
 
