@@ -16,6 +16,7 @@ func (client *Client) GetMessage(ctx context.Context, id string) (Entry, error) 
 }
 
 // AddPin makes the node keep a message beyond retention, and returns its entry once that is durable.
+// Without ScopeRead, the entry has an empty Payload and no Annotation.
 func (client *Client) AddPin(ctx context.Context, id string) (Entry, error) {
 	return requestJSON[Entry](ctx, client, http.MethodPut, "/v1/pins/"+url.PathEscape(id), nil)
 }

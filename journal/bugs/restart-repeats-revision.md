@@ -4,4 +4,4 @@
 
 **Fixed.** A start restores both from the outbox. The test is `TestCorrectionSupersedesOneThatWasPendingAtARestart`.
 
-**What remains.** Two copies of a secret can still give equal revisions, and each desk then shows the one that it has logged last.
+Two copies of a secret can still give [equal revisions](equal-revisions-divide-desks.md).

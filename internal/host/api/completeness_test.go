@@ -91,3 +91,14 @@ func TestEarlierAPITokenRevivesNoNamedToken(t *testing.T) {
 	newHandlerFixture(testToken+"2", directory)
 	newHandlerFixture(testToken, directory).checkAccess(t, "editor", "GET /v1/status", token, http.StatusUnauthorized)
 }
+
+func TestPinningShowsNoPayloadWithoutTheScopeRead(t *testing.T) {
+	desk, tip := newFixture(t, &fakeBackend{}), signChannel(t, 1, 8)
+	desk.appendMessages(tip)
+	for scopes, expectedSize := range map[string]int{"curate": 0, "curate,read": 8} {
+		entry, err := client.New(desk.server.URL, desk.createToken(t, scopes, scopes)).AddPin(t.Context(), tip[0].ID().String())
+		if err != nil || entry.ID != tip[0].ID().String() || len(entry.Payload) != expectedSize {
+			t.Errorf("with the scopes %s, the entry is %+v with the error %v", scopes, entry, err)
+		}
+	}
+}

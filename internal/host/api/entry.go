@@ -79,8 +79,8 @@ func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byt
 	if entry.Message.IsLast() {
 		buffer = append(buffer, `,"last":true`...)
 	}
-	if entry.Annotation != nil {
-		members, _ := json.Marshal(entry.Annotation.Annotation) // No field can fail, and author_key is always present.
+	if entry.Annotation != nil && entry.Annotation.AuthorKey != "" {
+		members, _ := json.Marshal(entry.Annotation.Annotation) // No field can fail.
 		buffer = append(append(buffer, ','), members[1:len(members)-1]...)
 	}
 	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.GetPayload())

@@ -86,6 +86,9 @@ func (handler *handler) servePinCreation(writer http.ResponseWriter, request *ht
 	if err := handler.log.AddPin(entry); err != nil {
 		return err
 	}
+	if !getCaller(request.Context()).hasScope(client.ScopeRead) {
+		entry.Annotation = &store.Annotation{} // Its empty text replaces the payload.
+	}
 	writeEntry(writer, entry)
 	return nil
 }

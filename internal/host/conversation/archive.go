@@ -109,7 +109,7 @@ func (log *Log) appendToChunks(ctx context.Context, entries []store.Entry) error
 		return err
 	}
 	number := slices.Max(append(numbers, 0))
-	chunk, err := log.ReadChunk(number)
+	chunk, err := log.ReadChunk(number, nil)
 	if err != nil { // It may be readable again later.
 		number++
 	}
@@ -141,7 +141,7 @@ func (log *Log) evictChunks(ctx context.Context, limit int) error {
 		return err
 	}
 	for _, number := range numbers[:min(max(len(numbers)-maxChunkCount, 0), limit)] {
-		entries, err := log.ReadChunk(number)
+		entries, err := log.ReadChunk(number, nil)
 		if err != nil {
 			continue // Readers report it.
 		}
@@ -191,7 +191,7 @@ func (log *Log) scanChunks() {
 	}
 	index.hasListedChunks, index.archiveErr = true, nil
 	index.unscannedChunks = slices.DeleteFunc(index.unscannedChunks, func(number store.ChunkNumber) bool {
-		entries, err := log.ReadChunk(number)
+		entries, err := log.ReadChunk(number, nil)
 		log.indexChunk(number, entries)
 		index.archiveErr = cmp.Or(index.archiveErr, err)
 		return err == nil
@@ -202,7 +202,7 @@ func (log *Log) scanChunks() {
 func (log *Log) readAmendment(author authorKey, indexed rank) (found *framedEntry, err error) {
 	var entries []store.Entry
 	if indexed.position >= archivePosition {
-		entries, err = log.ReadChunk(store.ChunkNumber(indexed.position - archivePosition))
+		entries, err = log.ReadChunk(store.ChunkNumber(indexed.position-archivePosition), author[:])
 	} else if indexed != (rank{}) {
 		entries = make([]store.Entry, 1)
 		entries[0], err = log.ReadEntryAt(indexed.position)

@@ -14,6 +14,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
 )
 
 // The archive has what package conversation needs of the entries that retention has removed.
@@ -198,16 +199,18 @@ func (store *Store) ListChunks() (numbers []ChunkNumber, err error) {
 	return slices.Compact(numbers), nil
 }
 
-// ReadChunk returns no entries for a missing chunk, and an error for a damaged one.
-func (store *Store) ReadChunk(number ChunkNumber) (entries []Entry, err error) {
+// ReadChunk returns the entries whose message contains substring. It returns none for a missing chunk, and an error for a damaged one.
+func (store *Store) ReadChunk(number ChunkNumber, substring []byte) (entries []Entry, err error) {
 	data, err := store.log.readArchiveFile(number.formatName())
 	if err == nil {
-		entries, err = store.amendments.decodeItems(data)
+		chunk := newPinFile(store.directory, store.log.options)
+		chunk.decodeItem = func(input *decoder, network keys.NetworkID) Entry { return decodePin(input, network, substring) }
+		entries, err = chunk.decodeItems(data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read %s: %w", store.log.getArchivePath(number.formatName()), err)
 	}
-	return entries, nil
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Message == nil }), nil
 }
 
 // WriteChunk replaces a chunk by entries, each of which must have a Message. Err reports a failure.

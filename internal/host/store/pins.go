@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"path/filepath"
@@ -23,14 +24,17 @@ func newPinFile(directory string, options Options) *listFile[Entry] {
 		appendItem: func(output []byte, pin Entry) []byte {
 			return appendList(appendValue(appendList(output, []byte(pin.Cursor)), pin.AppendTime), pin.Message.Bytes())
 		},
-		decodeItem: func(input *decoder, network keys.NetworkID) Entry {
-			pin := Entry{Cursor: string(decodeList[byte](input)), AppendTime: decodeValue[clock.Network](input)}
-			if encoded := decodeList[byte](input); input.err == nil {
-				pin.Message, input.err = message.ParseTrusted(network, encoded)
-			}
-			return pin
-		},
+		decodeItem: func(input *decoder, network keys.NetworkID) Entry { return decodePin(input, network, nil) },
 	}
+}
+
+// decodePin omits a Message that does not contain substring, and so its hashing.
+func decodePin(input *decoder, network keys.NetworkID, substring []byte) Entry {
+	pin := Entry{Cursor: string(decodeList[byte](input)), AppendTime: decodeValue[clock.Network](input)}
+	if encoded := decodeList[byte](input); input.err == nil && bytes.Contains(encoded, substring) {
+		pin.Message, input.err = message.ParseTrusted(network, encoded)
+	}
+	return pin
 }
 
 // ListPins returns the pinned entries, latest delivery first. Retention does not remove them.
