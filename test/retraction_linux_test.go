@@ -32,7 +32,9 @@ func TestSecretFileGuardsItsTip(t *testing.T) {
 	content, err := os.ReadFile(tipFile)
 	checkNoError(t, err)
 	checkNoError(t, os.WriteFile(tipFile, []byte(string(client.NewSecret())+"\n"+string(content[strings.LastIndex(string(content), "linked_count"):])), 0o600))
-	checkCommandRefusal(ctx, t, desk, "tip_retracted", "correct", "--secret-file", tipFile, "A correction.")
+	for _, command := range []string{"correct", "retract"} {
+		checkCommandRefusal(ctx, t, desk, "tip_retracted", command, "--secret-file", tipFile, "A reason.")
+	}
 }
 
 func TestOperatorsNodeSignsAQuestion(t *testing.T) {

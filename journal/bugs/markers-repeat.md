@@ -9,3 +9,5 @@
 **Test.** `TestMarkersDoNotRepeat`.
 
 **Cost.** A draft for a channel's tip looks up the channel's length times its reserve in markers. A desk of an earlier release counts only those of a channel's first tip.
+
+**Limit.** One secret can still repeat a marker, if its client passes an outdated `linked_count` to a desk that lacks the last broadcast.

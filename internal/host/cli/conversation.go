@@ -24,16 +24,17 @@ func (flag TipSecretFlag) broadcastAsAuthor(flags *BroadcastFlags, text *string,
 	if file.isForQuestion {
 		return fmt.Errorf(`%s has the secret of a question; expected the file that "send --secret-file" has written`, file.path)
 	}
-	if file.isRetracted && submission.Kind == client.KindCorrection {
-		return &client.Error{Code: client.CodeTipRetracted, Message: file.path + " records that the tip is retracted"}
-	}
 	if text != nil || submission.Kind != client.KindRetraction {
 		if submission.Payload, err = readPayload(text); err != nil {
 			return err
 		}
 	}
 	submission.LinkedCount, submission.LastRevision = file.linkedCount, file.lastRevision
-	return flags.broadcastSubmission(submission, text, file)
+	submission.IsLookup = file.isRetracted && submission.Kind != client.KindAnswer // The command may be a repeat.
+	if err = flags.broadcastSubmission(submission, text, file); submission.IsLookup && client.GetErrorCode(err) == client.CodeOutcomeUnknown {
+		return &client.Error{Code: client.CodeTipRetracted, Message: file.path + " records that the tip is retracted or cancelled"}
+	}
+	return err
 }
 
 type replyCommand struct {

@@ -162,8 +162,11 @@ func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, s
 	}
 }
 
-// recordRetraction keeps later commands from correcting the tip at a desk that has never had its retraction.
+// recordRetraction keeps later commands from amending the tip at a desk that has never had its retraction.
 func (file secretFile) recordRetraction() {
+	if file.isRetracted {
+		return
+	}
 	if err := file.appendLines("\n" + retractedLabel + "\n"); err != nil {
 		printRisk(fmt.Sprintf("the secret's file does not record the retraction: %v", err))
 	}
