@@ -4,8 +4,6 @@
 
 **Cause.** A node ignored the tokens of another `api_token`, but kept their files.
 
-**Fix.** A start removes them.
+**Fix.** A start removes them, and the web sessions of that `api_token`, whose files now name it as a token's file does.
 
-**Test.** `TestEarlierAPITokenRevivesNoNamedToken`.
-
-**Limit.** A web session of `api_token` itself still returns with it, within its 7 days.
+**Test.** `TestEarlierAPITokenRevivesNoNamedTokenOrSession`.

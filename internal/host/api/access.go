@@ -83,7 +83,7 @@ func newAuthenticator(apiToken, sessionDirectory string) *authenticator {
 	auth := &authenticator{
 		tokenDigest: sha256.Sum256([]byte(apiToken)),
 		tokens:      &tokenTable{directory: filepath.Join(sessionDirectory, tokenDirectoryName), prefix: apitls.GetTokenPrefix(apiToken)},
-		sessions:    newSessionTable(sessionDirectory), unusedCodes: map[string]loginCode{},
+		sessions:    newSessionTable(sessionDirectory, apitls.GetTokenPrefix(apiToken)), unusedCodes: map[string]loginCode{},
 	}
 	_ = auth.tokens.loadLocked()                                            // No request has begun. The first one repeats a failed read.
 	block, _ := aes.NewCipher(computeMAC(auth.tokenDigest[:], "grant", "")) // All sizes are valid constants.

@@ -85,11 +85,14 @@ func TestNamedTokenCannotSeeTheCheckOfChannels(t *testing.T) {
 	}
 }
 
-func TestEarlierAPITokenRevivesNoNamedToken(t *testing.T) {
+func TestEarlierAPITokenRevivesNoNamedTokenOrSession(t *testing.T) {
 	directory := t.TempDir()
-	token := newHandlerFixture(testToken, directory).createToken(t, "editor", "read")
+	desk := newHandlerFixture(testToken, directory)
+	credentials := map[string]string{"token": desk.createToken(t, "editor", "read"), "session": desk.createSessionOf(t, testToken)}
 	newHandlerFixture(testToken+"2", directory)
-	newHandlerFixture(testToken, directory).checkAccess(t, "editor", "GET /v1/status", token, http.StatusUnauthorized)
+	for description, credential := range credentials {
+		newHandlerFixture(testToken, directory).checkAccess(t, description, "GET /v1/status", credential, http.StatusUnauthorized)
+	}
 }
 
 func TestPinningShowsNoPayloadWithoutTheScopeRead(t *testing.T) {

@@ -65,10 +65,11 @@ func (record sessionRecord) getFileName() string {
 	return record.String()
 }
 
-// sessionTable has an empty file in directory for each session. A revocation removes it first, so it
+// sessionTable has a file in directory for each session. A revocation removes it first, so it
 // needs no free space, and a lost file can only end a session.
 type sessionTable struct {
-	directory string
+	// prefix is the content of a session's file, which ties it to the api_token. That of an earlier release is empty.
+	directory, prefix string
 
 	mutex    sync.Mutex
 	isLoaded bool
@@ -109,8 +110,8 @@ func (table *sessionTable) queueWriteLocked(changeFiles func() error) *sessionWr
 	return write
 }
 
-func newSessionTable(directory string) *sessionTable {
-	table := &sessionTable{directory: directory}
+func newSessionTable(directory, prefix string) *sessionTable {
+	table := &sessionTable{directory: directory, prefix: prefix}
 	table.removeExpired()
 	return table
 }
@@ -154,6 +155,8 @@ func (table *sessionTable) loadLocked() error {
 		stored := sessionRecord{parseSession(file.Name()), strings.HasSuffix(file.Name(), revokedSuffix)}
 		switch index := table.findLocked(stored.id); {
 		case stored.getFileName() != file.Name():
+		case table.hasOtherPrefix(stored): // The return of the earlier api_token must not revive it.
+			_ = store.RemoveFile(table.getPath(stored)) // The next start repeats it.
 		case index < 0:
 			table.records = append(table.records, stored)
 		case stored.isRevoked: // A restored copy of the session's file sorts before this one.
@@ -164,6 +167,11 @@ func (table *sessionTable) loadLocked() error {
 	slices.SortStableFunc(table.records, func(a, b sessionRecord) int { return cmp.Compare(a.expiry, b.expiry) })
 	table.isLoaded = true
 	return nil
+}
+
+func (table *sessionTable) hasOtherPrefix(stored sessionRecord) bool {
+	content, err := os.ReadFile(table.getPath(stored))
+	return err == nil && len(content) > 0 && string(content) != table.prefix
 }
 
 func (table *sessionTable) findLocked(id string) int {
@@ -199,7 +207,7 @@ func (table *sessionTable) addSession(created session) *sessionWrite {
 	table.records = append(table.records, record)
 	table.scheduleExpiryLocked()
 	return table.queueWriteLocked(func() error {
-		return errors.Join(store.CreateDirectory(table.directory), store.WriteFileAtomically(table.getPath(record), nil, 0o600))
+		return errors.Join(store.CreateDirectory(table.directory), store.WriteFileAtomically(table.getPath(record), []byte(table.prefix), 0o600))
 	})
 }
 
