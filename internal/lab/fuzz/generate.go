@@ -205,7 +205,7 @@ func (g *generator) writeEnvironment() {
 			g.writeKeyWithChance(0.8, "mean_duration_s", g.sampleLogUniform(3, 60))
 		}
 	}
-	if g.hasRetention = g.sampleChance(0.25); g.hasRetention {
+	if g.hasRetention = g.sampleChance(0.25) && g.dayCount == 0; g.hasRetention {
 		g.writeHeader("[retention]")
 		// A shorter retention would remove messages that are still within their deadline.
 		g.writeKey("max_age_s", g.sampleUniform(45, 70))
