@@ -165,3 +165,14 @@ func TestLimitsOnWaitsAndRefusals(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorAwaitsItsListingForAnyTime(t *testing.T) {
+	f, report := newFixture(t), Report{}
+	f.store(1, outbox.StatePending)
+	f.deliver(0, 1, 50*second, 1)
+	placements := make([]placement, submissionCount)
+	placements[1].listedAt = 60 * second
+	if f.checkOutcomes(&report, placements); len(report.Violations) != 1 || report.Violations[0].Promise != "I6" {
+		t.Errorf("violations are %q; expected one of I6", report.Violations)
+	}
+}

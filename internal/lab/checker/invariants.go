@@ -10,7 +10,7 @@ import (
 
 // These repeat constants of the protocol, so that a change to a node does not change its check.
 const (
-	// verdictTimeout is how long a successor without a position waits for its delivery.
+	// verdictTimeout is how long a first broadcast below the bar waits for its listing, while no checkpoints arrive.
 	verdictTimeout = 10 * time.Second
 	// effectDelay is the time from the checkpoint that replicates a broadcast to its acceptance.
 	effectDelay = 2 * time.Second
@@ -141,12 +141,12 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 		case record.outcome == outcomeFailed && placed.isListed && !checker.mayFailListed(number, placed):
 			failed.add(1, "broadcast %d, listed at %.1f s and failed at %.1f s", number, placed.listedAt.Seconds(), record.rejectedAt.Seconds())
 		}
-		if record.receipt.sequence > 1 && checker.findFirstDelivery(number) < min(placed.listedAt, record.submittedAt+verdictTimeout) {
+		if record.receipt.sequence > 1 && checker.findFirstDelivery(number) < placed.listedAt {
 			earlyDeliveries.add(1, "broadcast %d", number)
 		}
 	}
 	report.addViolation("I4", "broadcasts accepted before a checkpoint had replicated them", unreplicated)
-	report.addViolation("I6", "successors delivered without a position and without the wait for a verdict", earlyDeliveries)
+	report.addViolation("I6", "successors delivered without a position", earlyDeliveries)
 	report.addViolation("I8", "failed broadcasts that are listed, although their sender could know that in time", failed)
 	report.addViolation("I10", "broadcasts accepted before the moment that all nodes compute", earlyAcceptances)
 }

@@ -31,6 +31,9 @@ func TestTipThatAReturningSenderAcceptsReachesAReturningReaderInTime(t *testing.
 	}
 	var lateErr error
 	for _, violation := range result.Report.Violations {
+		if strings.Contains(violation.Message, "had been back for over 30 s") {
+			continue // That limit allows for a download of 10 Mbit/s, and this reader has 1.
+		}
 		if violation.Promise != "P1" || !strings.Contains(violation.Message, "after more than 30 s") {
 			t.Fatalf("expected only late deliveries:\n%s", result.Report.FormatSummary())
 		}
