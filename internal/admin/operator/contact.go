@@ -50,9 +50,13 @@ type contact struct {
 	knownSerial uint64
 	// spreadSerial is the highest serial that half of the node's outbound neighbors have held, while a majority answered.
 	spreadSerial uint64
+	// The node has had unprovenSerial since unprovenSince. Only a later proof shows that a majority could get that roster.
+	// provenSerial is the highest that has had one, and unprovenSince is zero if none awaits it.
+	unprovenSerial, provenSerial uint64
+	unprovenSince                time.Time
 	// These are from the latest status.
 	neighborSerial   uint64
-	linkCount        int
+	holderCount      int
 	serialInForce    uint64
 	hasRefusedRoster bool
 	// reachableShare rises from 0 to the mean for the roster with serialInForce.
@@ -125,16 +129,22 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	contact := &monitor.contact
 	contact.chain.recordStatus(status.Chain)
 	contact.knownSerial = max(contact.knownSerial, status.KnownRosterSerial)
+	if contact.unprovenSince.IsZero() && contact.knownSerial > contact.provenSerial {
+		contact.unprovenSerial, contact.unprovenSince = contact.knownSerial, now
+	}
 	contact.hasRefusedRoster = slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "roster_refused" })
 	contact.neighborSerial = min(status.NeighborRosterSerial, status.KnownRosterSerial)
-	if contact.linkCount = status.OutboundLinkCount; contact.serialInForce != status.RosterSerial {
+	if contact.holderCount = status.NeighborRosterHolderCount; contact.serialInForce != status.RosterSerial {
 		contact.serialInForce, contact.reachableShare = status.RosterSerial, 0
 	}
 	contact.reachableShare += (status.ReachableShare - contact.reachableShare) / shareSampleCount
 	probeCounter := status.Counters[counter.ProbeAnswered]
 	if desk.HasMajority(status) && !status.IsMajorityUnproven {
 		contact.provenAt = now.Add(-status.ProofAge)
-		contact.spreadSerial = max(contact.spreadSerial, contact.neighborSerial)
+		if !contact.provenAt.Before(contact.unprovenSince) {
+			contact.provenSerial, contact.unprovenSince = contact.unprovenSerial, time.Time{}
+		}
+		contact.spreadSerial = max(contact.spreadSerial, min(contact.neighborSerial, contact.provenSerial))
 		contact.answeredProbeCount += probeCounter - min(probeCounter, contact.probeCounter)
 		if status.OutboundLinkCount > 0 {
 			contact.contactDeadline = now.Add(outageTimeout)

@@ -65,7 +65,7 @@ func TestRelaysThatWaitForTheirNewKeysCountAsReachable(t *testing.T) {
 				status.NeighborRosterSerial = 1
 				service.monitor.recordStatus(status)
 				status.IsReady, status.OutboundLinkCount, status.RosterSerial = false, test.linkCount, test.serialInForce
-				status.NeighborRosterSerial = uint64(2 * test.linkCount)
+				status.NeighborRosterSerial, status.NeighborRosterHolderCount = uint64(2*test.linkCount), test.linkCount
 				service.monitor.recordStatus(status)
 				isReleased := false
 				for index := range roster.Index(test.waitingCount) {

@@ -197,7 +197,8 @@ func (server *server) isKnownToRelays(state *publication, caller *Desk) bool {
 		return true
 	}
 	// A majority of the new roster can need the relays that wait here, so one of the earlier roster counts too.
-	reachableCount := float64(1 + contact.linkCount)
+	// A link outlasts a partition by seconds, so only a neighbor that has taken the roster counts as reachable.
+	reachableCount := float64(1 + contact.holderCount)
 	if contact.serialInForce == state.newest.Serial {
 		reachableCount = max(reachableCount, contact.reachableShare*float64(state.newest.RelayCount()))
 	}

@@ -46,3 +46,25 @@ func TestOnlyALaterProofEndsTheConfirmationThatTheNetworkIsGone(t *testing.T) {
 		}
 	})
 }
+
+// The earlier roster has 5 relays. One neighbor takes the next roster, and the link to the other has not timed out yet.
+func TestEvidenceFromBeforeAPartitionReleasesNoRoster(t *testing.T) {
+	for name, isMajorityUnproven := range map[string]bool{"silent link": true, "earlier proof": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeTime(t, func(t *testing.T, f *fixture) {
+				identity := f.admit("North").Keys.Identity
+				f.publishRoster()
+				service, status := f.createServer(), newLinkedStatus(true, 2)
+				status.NeighborRosterSerial, status.OutboundLinkCount, status.NeighborRosterHolderCount = 2, 2, 1
+				status.IsMajorityUnproven, status.ProofAge = isMajorityUnproven, time.Second
+				for _, isReleaseExpected := range []bool{false, !isMajorityUnproven} {
+					service.monitor.recordStatus(status)
+					if _, err := service.serveRoster(nil, identity); (err == nil) != isReleaseExpected {
+						t.Errorf("the error is %v; expected a release: %t", err, isReleaseExpected)
+					}
+					time.Sleep(status.ProofAge)
+				}
+			})
+		})
+	}
+}

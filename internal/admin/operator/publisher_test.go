@@ -191,7 +191,7 @@ func TestMinorityReleasesNoRosterToNewRelays(t *testing.T) {
 				checkNoError(t, err)
 				status := newLinkedStatus(false, 2)
 				status.NeighborRosterSerial, status.OutboundLinkCount, status.ReachableShare = 2, test.linkCount, test.reachableShare
-				status.RosterSerial = 2
+				status.RosterSerial, status.NeighborRosterHolderCount = 2, test.linkCount
 				for range 1 + test.age/contactSampleInterval {
 					service.monitor.recordStatus(status)
 				}

@@ -3,8 +3,8 @@ package gossip
 import "slices"
 
 // GetNeighborRosterSerial returns the highest serial that at least half of the outbound
-// neighbors claim to hold, or 0 without such a link.
-func (gossip *Gossip) GetNeighborRosterSerial() uint64 {
+// neighbors claim to hold, and the number of those that claim at least it. Both are 0 without such a link.
+func (gossip *Gossip) GetNeighborRosterSerial() (serial uint64, holderCount int) {
 	var serials []uint64
 	for _, neighbor := range gossip.links {
 		if neighbor.isOutbound {
@@ -12,8 +12,9 @@ func (gossip *Gossip) GetNeighborRosterSerial() uint64 {
 		}
 	}
 	if len(serials) == 0 {
-		return 0
+		return 0, 0
 	}
 	slices.Sort(serials)
-	return serials[len(serials)/2]
+	serial = serials[len(serials)/2]
+	return serial, len(serials) - slices.Index(serials, serial)
 }

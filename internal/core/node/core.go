@@ -144,6 +144,8 @@ type Status struct {
 	KnownRosterSerial uint64
 	// NeighborRosterSerial is the highest serial that at least half of the outbound neighbors claim to hold.
 	NeighborRosterSerial uint64
+	// NeighborRosterHolderCount outbound neighbors claim to hold that serial or a higher one.
+	NeighborRosterHolderCount int
 
 	Time              clock.Instant
 	OutboundLinkCount int

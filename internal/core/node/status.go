@@ -54,7 +54,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	}
 	status.IsActivationUnconfirmed = node.isActivationUnconfirmed
 	status.KnownRosterSerial, status.TreeRate = node.rosters.GetKnownSerial(), node.roster.GetTreeRate(status.Self)
-	status.NeighborRosterSerial = node.gossip.GetNeighborRosterSerial()
+	status.NeighborRosterSerial, status.NeighborRosterHolderCount = node.gossip.GetNeighborRosterSerial()
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
 	if bitmap := node.availability.GetActive(node.now.Network); bitmap != nil {
 		status.BitmapSigner, status.AuditLevel = bitmap.Signer(), bitmap.AuditLevel()
