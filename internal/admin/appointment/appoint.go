@@ -30,13 +30,17 @@ var errIndexUnreachable = errors.New("no holder of the index reaches most relays
 
 // Appointment is the operator's decision on the next set of directories.
 type Appointment struct {
-	Roster   *roster.Roster
+	Roster *roster.Roster
+	// Earlier is that of Caller.
+	Earlier  []*roster.Roster
 	Operator keys.OperatorPrivate
 	Record   Record
 	// ChooseMembers returns the next set, given the present one.
 	ChooseMembers func(present []roster.Index) ([]roster.Index, error)
 	// DescribeMember names a member in an error.
 	DescribeMember func(roster.Index) string
+	// ReportKeptKey, if not nil, is called for each directory that does not answer, and so keeps its key.
+	ReportKeptKey func(roster.Index)
 	// IsRevoked has the relays that the next roster revokes. Their silence does not count
 	// against the majority that must answer, because that roster needs directories.
 	IsRevoked map[roster.Index]bool
@@ -77,7 +81,7 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 	if err != nil {
 		return nil, err
 	}
-	caller := Caller{appointment.Roster, NewOfflineSigner(appointment.Operator)}
+	caller := Caller{appointment.Roster, NewOfflineSigner(appointment.Operator), appointment.Earlier}
 	sample := caller.SampleRelays(sampleSize)
 	survey := caller.SurveyRelays(ctx, slices.Concat(sample, ListMembers(recorded)))
 	if len(survey.listAnswering(sample)) > 0 {
@@ -120,6 +124,7 @@ func (survey *Survey) checkMajority(sample []roster.Index) error {
 }
 
 // collectKeys lets a present directory that does not answer keep its key, as long as a quorum does answer.
+// One whose entry is being replaced does not, because a thief may have that key too.
 func (appointment Appointment) collectKeys(ctx context.Context, survey *Survey, present []roster.Index) ([]chain.Directory, error) {
 	members, err := appointment.ChooseMembers(slices.Clone(present))
 	if err != nil {
@@ -143,10 +148,13 @@ func (appointment Appointment) collectKeys(ctx context.Context, survey *Survey, 
 		directory := chain.Directory{Member: member, Key: survey.reports[member].Key}
 		if err := survey.errors[member]; err != nil {
 			index := slices.Index(ListMembers(survey.Epoch), member)
-			if index < 0 || !hasQuorum {
+			isReplaced := slices.ContainsFunc(appointment.Earlier, func(earlier *roster.Roster) bool { return survey.caller.hasChanged(member, earlier) })
+			if index < 0 || !hasQuorum || isReplaced {
 				return nil, fmt.Errorf("cannot get the directory key of %s: %w", appointment.DescribeMember(member), err)
 			}
-			directory = survey.Epoch.GetTerm().Directories[index]
+			if directory = survey.Epoch.GetTerm().Directories[index]; appointment.ReportKeptKey != nil {
+				appointment.ReportKeptKey(member)
+			}
 		}
 		term.Directories = append(term.Directories, directory)
 	}

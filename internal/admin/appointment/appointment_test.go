@@ -312,7 +312,7 @@ func TestRegistryVersionNeedsAQuorumOfTheEpoch(t *testing.T) {
 	network := startFakeNetwork(t)
 	epoch, err := network.publishEpoch(1, 2, 3, 4)
 	checkNoError(t, err)
-	caller, listed := Caller{network.Roster, NewOfflineSigner(network.Operator)}, chain.RegistryVersion{Serial: 2}
+	caller, listed := Caller{Roster: network.Roster, Signer: NewOfflineSigner(network.Operator)}, chain.RegistryVersion{Serial: 2}
 	reportVersion := func(version chain.RegistryVersion, members ...roster.Index) (chain.RegistryVersion, error) {
 		network.mutex.Lock()
 		for _, member := range members {
@@ -336,10 +336,10 @@ func TestRegistryVersionNeedsAQuorumOfTheEpoch(t *testing.T) {
 
 func TestOnlyTheOperatorKeyCreatesADatabase(t *testing.T) {
 	network := startFakeNetwork(t)
-	online := Caller{network.Roster, roster.NewSigner(network.Operator, keys.NewSigningPrivate([keys.Size]byte{1}), network.Roster.Serial)}
+	online := Caller{Roster: network.Roster, Signer: roster.NewSigner(network.Operator, keys.NewSigningPrivate([keys.Size]byte{1}), network.Roster.Serial)}
 	_, err := online.CallRelay(t.Context(), 1, Request{NeedsKey: true})
 	checkErrorText(t, err, "only the operator key")
-	_, err = Caller{network.Roster, NewOfflineSigner(keys.NewOperatorPrivate([keys.Size]byte{99}))}.CallRelay(t.Context(), 1, Request{})
+	_, err = Caller{Roster: network.Roster, Signer: NewOfflineSigner(keys.NewOperatorPrivate([keys.Size]byte{99}))}.CallRelay(t.Context(), 1, Request{})
 	checkErrorText(t, err, "not signed by this network's operator")
 
 	// Member 2 passes on a request that it has received.

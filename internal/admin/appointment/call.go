@@ -63,6 +63,9 @@ type Report struct {
 	Key       chain.DirectoryKey `json:"key,omitzero"`
 	IsSigning bool               `json:"signing,omitempty"`
 	IsLeader  bool               `json:"leader,omitempty"`
+	// ComputedHeight and ComputedTime are those of the last checkpoint that this directory has computed for its signature, or 0 from an earlier release.
+	ComputedHeight chain.Height  `json:"computed_height,omitempty"`
+	ComputedTime   clock.Network `json:"computed_time,omitempty"`
 	// Failure is why this directory has stopped, or empty.
 	Failure string `json:"failure,omitempty"`
 	// Index has the listings whose index the relay can give to the directories of the next epoch.
@@ -100,11 +103,36 @@ func computeDigest(session *tls.Conn, request []byte) ([sha256.Size]byte, error)
 type Caller struct {
 	Roster *roster.Roster
 	Signer roster.Signer
+	// Earlier has the rosters that may be in force while Roster is pending, newest first.
+	Earlier []*roster.Roster
 }
 
-// CallRelay returns the relay's report, or its Error.
-func (caller Caller) CallRelay(ctx context.Context, relay roster.Index, request Request) (report Report, err error) {
-	err = transport.CallRelay(ctx, caller.Roster, relay, func(session *tls.Conn) error {
+// hasChanged reports whether relay has another key or address in earlier than in the newest roster.
+func (caller Caller) hasChanged(relay roster.Index, earlier *roster.Roster) bool {
+	_, wasRelay := earlier.RelayRank(relay)
+	if _, isRelay := caller.Roster.RelayRank(relay); !isRelay || !wasRelay {
+		return false
+	}
+	entry, earlierEntry := caller.Roster.Member(relay), earlier.Member(relay)
+	return entry.Keys.Identity != earlierEntry.Keys.Identity || entry.Address != earlierEntry.Address
+}
+
+// CallRelay returns the relay's report, or its Error. A relay uses its new key and address only once they are in force.
+func (caller Caller) CallRelay(ctx context.Context, relay roster.Index, request Request) (Report, error) {
+	report, err := caller.callEntry(ctx, caller.Roster, relay, request)
+	for _, earlier := range caller.Earlier {
+		if err != nil && caller.hasChanged(relay, earlier) {
+			report, err = caller.callEntry(ctx, earlier, relay, request)
+		}
+	}
+	if err == nil && report.Error != "" {
+		err = fmt.Errorf("it answers %.300q", report.Error)
+	}
+	return report, err
+}
+
+func (caller Caller) callEntry(ctx context.Context, members *roster.Roster, relay roster.Index, request Request) (report Report, err error) {
+	err = transport.CallRelay(ctx, members, relay, func(session *tls.Conn) error {
 		encoded, _ := json.Marshal(request) // No field can fail.
 		digest, err := computeDigest(session, encoded)
 		if err == nil {
@@ -115,9 +143,6 @@ func (caller Caller) CallRelay(ctx context.Context, relay roster.Index, request 
 		}
 		return json.NewDecoder(io.LimitReader(session, maxReportSize)).Decode(&report)
 	})
-	if err == nil && report.Error != "" {
-		err = fmt.Errorf("it answers %.300q", report.Error)
-	}
 	return report, err
 }
 

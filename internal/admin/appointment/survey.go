@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
@@ -27,6 +28,12 @@ const (
 	StateErased      State = "erased"
 	StateStopped     State = "stopped"
 	StateUnlisted    State = "unlisted" // revoked, or no longer a relay
+)
+
+// A live directory is at most this far behind the head. maxLagDuration exceeds the time between two answers of a survey.
+const (
+	maxLagCount    = 4
+	maxLagDuration = 10 * time.Second
 )
 
 // Survey is what some relays know of the chain.
@@ -194,12 +201,19 @@ func (survey *Survey) ListDirectories() (statuses []DirectoryStatus) {
 			status.State, status.Cause = StateStopped, fmt.Sprintf("%.300q", report.Failure)
 		case !report.IsSigning:
 			status.State = StateStarting
+		case survey.isLagging(report):
+			status.State, status.Cause = StateStopped, fmt.Sprintf("it has signed nothing after checkpoint %d", report.ComputedHeight)
 		default:
 			status.State, status.IsLeader = StateLive, report.IsLeader
 		}
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// isLagging needs both limits, because heights pass quickly under load, and the time jumps after an outage.
+func (survey *Survey) isLagging(report Report) bool {
+	return report.ComputedTime != 0 && survey.Head.Height > report.ComputedHeight+maxLagCount && survey.Head.Time.Sub(report.ComputedTime) > maxLagDuration
 }
 
 // NeedsEpochAfter reports whether a directory of the latest epoch has lost its key, or all of them lack that epoch.

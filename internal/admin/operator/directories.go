@@ -12,10 +12,14 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/desk"
 )
 
 // surveySampleSize relays are asked for the highest epoch besides the operator's node, which may be down or restored.
 const surveySampleSize = 16
+
+// keyChangeMargin covers the restart with which a relay takes its new key, and an error of this host's clock.
+const keyChangeMargin = 10 * time.Second
 
 var errNotStarted = errors.New("the network has not started, so your own node is its only directory; appoint more once three desks relay")
 
@@ -97,7 +101,25 @@ func (operator *Operator) newCaller() (appointment.Caller, error) {
 	if err == nil && newest == nil {
 		err = errNotStarted
 	}
-	return appointment.Caller{Roster: newest, Signer: network.getSigner()}, err
+	return newCaller(network, newest, operator.listEarlierRosters(newest)), err
+}
+
+// newCaller takes the result of listEarlierRosters, and keeps the rosters that may still be in force.
+func newCaller(network Network, newest *roster.Roster, earlier []*roster.Roster) appointment.Caller {
+	caller, successor := appointment.Caller{Roster: newest, Signer: network.getSigner()}, newest
+	for _, previous := range earlier {
+		if time.Since(desk.GetActivationTime(successor.Header)) > keyChangeMargin {
+			break
+		}
+		caller.Earlier, successor = append(caller.Earlier, previous), previous
+	}
+	return caller
+}
+
+// listEarlierRosters returns the directory node's rosters before newest, which may be nil, in descending order.
+func (operator *Operator) listEarlierRosters(newest *roster.Roster) []*roster.Roster {
+	rosters, _ := operator.listRosters() // The same error has prevented the read of newest.
+	return slices.DeleteFunc(rosters, func(stored *roster.Roster) bool { return newest == nil || stored.Serial >= newest.Serial })
 }
 
 // SurveyDirectories asks the relays, and so works without the service.
@@ -122,6 +144,8 @@ type DirectoryChange struct {
 	Replaced, Successor string
 	// RebuildsIndex and DiscardsHistory are those of appointment.Appointment.
 	RebuildsIndex, DiscardsHistory bool
+	// ReportKeptKey, if not nil, gets the name of each directory that does not answer, and so keeps its key.
+	ReportKeptKey func(name string)
 }
 
 // AppointDirectories is appointment.Appointment.Publish for change.
@@ -153,9 +177,14 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 		return nil, err
 	}
 	return appointment.Appointment{
-		Roster: caller.Roster, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
+		Roster: caller.Roster, Earlier: caller.Earlier, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
 		DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked,
 		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
+		ReportKeptKey: func(member roster.Index) {
+			if change.ReportKeptKey != nil {
+				change.ReportKeptKey(names.getName(member))
+			}
+		},
 		ChooseMembers: func(present []roster.Index) ([]roster.Index, error) {
 			next, err := change.applyTo(present, members)
 			if index := slices.IndexFunc(next, func(member roster.Index) bool { return revoked[member] }); index >= 0 {

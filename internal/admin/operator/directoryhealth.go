@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/admin/appointment"
 	"treecast/internal/core/follower"
 	"treecast/internal/core/node"
 	"treecast/internal/format/chain"
@@ -43,8 +42,7 @@ func (server *server) surveyDirectories(ctx context.Context, getStatus func() no
 		if status.IsFresh { // A restored node starts from an old epoch, whose directories must not get the token key.
 			server.operator.followedEpoch.Store(status.Epoch)
 		}
-		caller := appointment.Caller{Roster: state.newest, Signer: state.network.getSigner()}
-		survey := caller.SurveyEpoch(ctx, status.Epoch)
+		survey := state.newCaller().SurveyEpoch(ctx, status.Epoch)
 		if names == nil || namedEpoch != survey.Epoch.ID() {
 			names, _ = server.operator.readDeskNames() // The indexes stand in for the names.
 			namedEpoch = survey.Epoch.ID()

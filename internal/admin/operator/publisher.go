@@ -22,6 +22,8 @@ type publication struct {
 	network Network
 	// newest is the roster that was published or adopted last, or nil.
 	newest *roster.Roster
+	// earlier is the result of listEarlierRosters for newest.
+	earlier []*roster.Roster
 	// isFirstRun: this process has seen the registry before its first roster.
 	isFirstRun bool
 	// isAlone: this process has taken Network.IsAlone at aloneSince, and has not proven a majority since.
@@ -63,6 +65,7 @@ func (server *server) readRegistry(state *publication) error {
 			return err
 		}
 		state.newest = cmp.Or(newest, state.newest)
+		state.earlier = server.operator.listEarlierRosters(state.newest)
 	}
 	state.network = network
 	state.isFirstRun = !network.IsRestored && (state.isFirstRun || network.Serial == 0)
@@ -173,7 +176,7 @@ func (server *server) publishChanges(state *publication, now time.Time) error {
 	if state.revision = state.network.Revision; err == nil {
 		state.newest, state.revision, state.network.Serial = signed, state.revision+1, signed.Serial
 		state.network.Revision, state.network.RosterDigest = state.revision, digestRoster(signed)
-		state.unspreadCount++
+		state.unspreadCount, state.earlier = state.unspreadCount+1, server.operator.listEarlierRosters(signed)
 		server.Logger.Info("roster published", "serial", signed.Serial, "member_count", signed.ActiveCount(), "activation_round", signed.ActivationRound)
 		select {
 		case server.rosterFileChanges <- struct{}{}:

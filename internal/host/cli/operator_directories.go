@@ -96,6 +96,9 @@ func (flags AppointmentFlags) applyChange(state *operator.Operator, change opera
 	defer cancel()
 	change.OperatorKeyFile, change.RebuildsIndex = cmp.Or(flags.OperatorKey, state.GetOperatorKeyFile()), flags.RebuildIndex
 	change.DiscardsHistory = flags.DiscardHistory
+	change.ReportKeptKey = func(name string) {
+		fmt.Fprintf(os.Stderr, "Warning: %q does not answer, so it keeps its checkpoint key; if that may be stolen, replace this directory.\n", name)
+	}
 	epoch, err := state.AppointDirectories(ctx, change)
 	if epoch != nil && epoch.IndexSource == chain.IndexFromFloor {
 		fmt.Println("The directories rebuild the index of earlier tips from the relays' history. Channels whose last tip is older than that history end.")

@@ -1,0 +1,62 @@
+package appointment
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
+)
+
+func TestDirectoryThatHasFallenBehindIsNotLive(t *testing.T) {
+	network := startFakeNetwork(t)
+	epoch, err := network.publishEpoch(1, 2, 3, 4)
+	checkNoError(t, err)
+	survey := Caller{Roster: network.Roster, Signer: NewOfflineSigner(network.Operator)}.SurveyEpoch(t.Context(), epoch)
+	survey.Head.Height, survey.Head.Time = 100, clock.Network(time.Hour)
+	for index, lag := range []struct {
+		count    chain.Height
+		duration time.Duration
+	}{{0, 0}, {20, 5 * time.Second}, {1, time.Minute}, {20, time.Minute}} {
+		report := survey.reports[roster.Index(1+index)]
+		report.IsSigning, report.ComputedHeight, report.ComputedTime = true, survey.Head.Height-lag.count, survey.Head.Time.Add(-lag.duration)
+		survey.reports[roster.Index(1+index)] = report
+	}
+	var states []State
+	for _, status := range survey.ListDirectories() {
+		states = append(states, status.State)
+	}
+	if expected := []State{StateLive, StateLive, StateLive, StateStopped}; !slices.Equal(states, expected) {
+		t.Errorf("the states are %v; expected %v", states, expected)
+	}
+}
+
+func TestDirectoryWithAPendingKeyIsCalledWithItsPresentOne(t *testing.T) {
+	network := startFakeNetwork(t)
+	_, err := network.publishEpoch(1, 2, 3, 4)
+	checkNoError(t, err)
+	var kept []roster.Index
+	appointment := Appointment{
+		Operator: network.Operator, Record: network.record, Earlier: []*roster.Roster{network.Roster},
+		Roster: rostertest.SignUpdate(t, network.Operator, network.Roster, func(_ *roster.Header, members []roster.Member) []roster.Member {
+			members[1].Keys = keys.NewMemberPrivate([keys.Size]byte{99}).Public()
+			return members
+		}),
+		ChooseMembers:  func(present []roster.Index) ([]roster.Index, error) { return present, nil },
+		DescribeMember: func(roster.Index) string { return "a member" },
+		ReportKeptKey:  func(member roster.Index) { kept = append(kept, member) },
+	}
+	network.transports[2].Close()
+	_, err = appointment.Publish(t.Context())
+	if checkNoError(t, err); !slices.Equal(kept, []roster.Index{2}) {
+		t.Errorf("the directories %v have kept their keys without an answer; expected only 2", kept)
+	}
+	network.transports[1].Close()
+	appointment.ChooseMembers = func([]roster.Index) ([]roster.Index, error) { return []roster.Index{1, 3, 4, 5}, nil }
+	_, err = appointment.Publish(t.Context())
+	checkErrorText(t, err, "cannot get the directory key")
+}
