@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"treecast/internal/host/boltpage"
 	"treecast/internal/host/config"
 )
 
@@ -142,7 +143,7 @@ func (operator *Operator) loadRegistry(opened *registry, file *os.File) error {
 	}
 	isChecked := isUnchanged(operator.checkedFile, info) && time.Since(operator.checkedAt) < integrityCheckInterval
 	if !isChecked || opened.transaction.Writable() {
-		if err := checkPages(opened.transaction, file); err != nil {
+		if err := boltpage.CheckFile(opened.transaction, file, nil); err != nil {
 			operator.checkedFile = nil
 			return fmt.Errorf("%w: %w", errDamaged, err)
 		}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -67,10 +68,11 @@ func (f *fixture) flipBit(name string, offset, bit int) {
 func TestDamagedFreeListIsReportedBeforeAnyWrite(t *testing.T) {
 	f, _ := newInvitedFixture(t)
 	start, content := f.listPageOffsets("freelist")[0], f.readFile(registryFileName)
-	entryCount := int(pageByteOrder.Uint16(content[start+10:]))
+	entryCount := int(binary.NativeEndian.Uint16(content[start+10:]))
 	if entryCount == 0 {
 		t.Fatal("the free list is empty")
 	}
+	const pageHeaderSize = 16
 	for step := range 8 * entryCount {
 		offset := start + pageHeaderSize + step/8*8
 		f.flipBit(registryFileName, offset, step%8)

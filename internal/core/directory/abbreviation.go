@@ -27,6 +27,8 @@ const (
 	// Bounds of the appends that await bodies. Raft repeats those that are dropped.
 	maxHeldAppendCount = 1024
 	maxHeldBodyCount   = 8 * chain.MaxVerdictCount
+	// maxAppendBodyCount exceeds the messages that fit into maxEntrySize.
+	maxAppendBodyCount = chain.MaxVerdictCount
 )
 
 // heldAppend is an append that awaits its own bodies, or those of an earlier one.
@@ -85,10 +87,11 @@ func splitBodies(data []byte) (bodies [][]byte) {
 }
 
 func (g *group) handleAppend(input *raftpb.Message) {
-	queue, added := &g.appends, heldAppend{input: input}
+	sender := getSigner(input.GetFrom())
+	queue, added := &g.appends[sender], heldAppend{input: input}
 	if len(queue.held) == 0 || g.now.Local >= queue.expiresAt || queue.held[0].input.GetTerm() < input.GetTerm() {
 		*queue = appendQueue{expiresAt: g.now.Local.Add(requestTimeout)}
-	} else if len(queue.held) == maxHeldAppendCount || queue.held[0].input.GetFrom() != input.GetFrom() {
+	} else if len(queue.held) == maxHeldAppendCount {
 		return
 	}
 	for _, entry := range input.GetEntries() {
@@ -96,18 +99,19 @@ func (g *group) handleAppend(input *raftpb.Message) {
 			partial := &partialEntry{Entry: entry, hasLocalBodies: true}
 			reader := codec.NewReader(encoded, &partial.hash)
 			fingerprints := codec.ReadList[message.Fingerprint](reader)
-			if added.bodyCount += len(fingerprints); reader.Finish() != nil || len(fingerprints) == 0 || queue.bodyCount+added.bodyCount > maxHeldBodyCount {
+			added.bodyCount += len(fingerprints)
+			if reader.Finish() != nil || len(fingerprints) == 0 || added.bodyCount > maxAppendBodyCount || queue.bodyCount+added.bodyCount > maxHeldBodyCount {
 				return
 			}
 			for _, fingerprint := range fingerprints {
 				partial.bodies = append(partial.bodies, g.findBody(fingerprint))
 			}
 			added.partial = append(added.partial, partial)
-			g.restoreEntry(getSigner(input.GetFrom()), partial)
+			g.restoreEntry(sender, partial)
 		}
 	}
 	queue.held, queue.bodyCount = append(queue.held, added), queue.bodyCount+added.bodyCount
-	g.releaseAppends()
+	g.releaseAppends(queue)
 }
 
 // findBody returns the encoding of any version of a message that the inbox has at hand, or nil.
@@ -131,7 +135,7 @@ func (g *group) restoreEntry(sender int, partial *partialEntry) {
 		for _, body := range partial.bodies {
 			data = codec.AppendList(data, body)
 		}
-		if len(data) <= maxEntrySize && sha256.Sum256(data) == partial.hash {
+		if g.handlingCost += getSizeCost(len(data)); len(data) <= maxEntrySize && sha256.Sum256(data) == partial.hash {
 			partial.Data, partial.bodies = data, nil
 			return
 		}
@@ -150,8 +154,7 @@ func (g *group) restoreEntry(sender int, partial *partialEntry) {
 	g.sendTo(sender, codec.AppendList(g.encodeMessage(kindBodyRequest, partial.GetIndex()), offsets))
 }
 
-func (g *group) releaseAppends() {
-	queue := &g.appends
+func (g *group) releaseAppends(queue *appendQueue) {
 	for len(queue.held) > 0 && !slices.ContainsFunc(queue.held[0].partial, func(partial *partialEntry) bool { return partial.bodies != nil }) {
 		released := queue.held[0]
 		*queue = appendQueue{queue.held[1:], queue.bodyCount - released.bodyCount, g.now.Local.Add(requestTimeout)}
@@ -177,10 +180,10 @@ func (g *group) handleBodyRequest(sender int, encoded []byte) {
 
 func (g *group) handleBodyReply(sender int, encoded []byte) {
 	var index uint64
-	reader := codec.NewReader(encoded, &index)
-	for _, held := range g.appends.held {
+	reader, queue := codec.NewReader(encoded, &index), &g.appends[sender]
+	for _, held := range queue.held {
 		found := slices.IndexFunc(held.partial, func(partial *partialEntry) bool { return partial.GetIndex() == index && partial.bodies != nil })
-		if found < 0 || getSigner(held.input.GetFrom()) != sender || g.now.Local >= g.appends.expiresAt {
+		if found < 0 || g.now.Local >= queue.expiresAt {
 			continue
 		}
 		for bodies := held.partial[found].bodies; reader.HasMore(); {
@@ -191,7 +194,7 @@ func (g *group) handleBodyReply(sender int, encoded []byte) {
 			}
 		}
 		g.restoreEntry(sender, held.partial[found])
-		g.releaseAppends()
+		g.releaseAppends(queue)
 		return
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
+	"treecast/internal/lab/fasttoken"
 	"treecast/internal/lab/memorylog"
 	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/rostertest"
@@ -160,6 +161,7 @@ func (c *cluster) startHost(h *host) {
 		GetFloodReport:   func() wire.FloodReport { return 0 },
 		IsSigningBitmaps: func(clock.Instant, roster.Index) bool { return false },
 		IsFaultyMonitor:  func(clock.Instant, roster.Index) bool { return false },
+		IsTokenBound:     fasttoken.Scheme{}.IsBound,
 		SetPeers:         func(peers []roster.Index) { h.peers = peers },
 		Send:             func(peer roster.Index, payload []byte) bool { return c.sendMessage(h, c.hosts[peer], payload) },
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,6 +25,9 @@ const (
 
 // maxDelayedCount bounds the responses that await the disk. Beyond it, raft receives nothing.
 const maxDelayedCount = 4096
+
+// maxUnsyncedSize bounds the bytes that await the disk. Beyond it, a follower takes no entries.
+const maxUnsyncedSize = 32 << 20
 
 // noSigner stands for raft.None.
 const noSigner = -1
@@ -113,7 +117,10 @@ func (g *group) releaseDelayed() {
 }
 
 func (g *group) stepRaft(input *raftpb.Message) {
-	g.callRaft(func() error { return g.node.Step(input) })
+	previousTerm := g.election.term
+	if g.callRaft(func() error { return g.node.Step(input) }); g.election.term > previousTerm && input.GetType() != raftpb.MsgPreVoteResp {
+		g.chargeStall(getSigner(input.GetFrom()), termChangeDuration)
+	}
 }
 
 func (g *group) routeRaftMessage(output *raftpb.Message) {
@@ -184,13 +191,14 @@ func parseRaftMessage(sender, receiver int, encoded []byte) *raftpb.Message {
 	if header.IsTransfer && input.GetType() == raftpb.MsgVote {
 		input.Context = []byte(transferContext)
 	}
-	for previousTerm := max(header.LogTerm, 1); reader.HasMore(); {
+	for previousTerm, size := max(header.LogTerm, 1), 0; reader.HasMore(); {
 		var term uint64
 		if reader.ReadValues(&term); term < previousTerm || term > header.Term {
 			return nil
 		}
 		index, data := header.Index+uint64(len(input.Entries))+1, reader.ReadBytes()
-		if len(data) > maxEntrySize {
+		// Raft ends an append at maxBatchSize, unless it has one entry, and counts over 4 bytes for each.
+		if size += len(data); size > maxEntrySize || len(input.Entries) > maxBatchSize/4 {
 			return nil
 		}
 		previousTerm, input.Entries = term, append(input.Entries, &raftpb.Entry{Term: &term, Index: &index, Data: bytes.Clone(data)})
@@ -203,24 +211,35 @@ func parseRaftMessage(sender, receiver int, encoded []byte) *raftpb.Message {
 	return input
 }
 
+// isFollowerResponse reports whether input can neither start a term nor make its sender the leader.
+func (g *group) isFollowerResponse(input *raftpb.Message) bool {
+	kind := input.GetType()
+	return raft.IsResponseMsg(kind) && (input.GetTerm() <= g.election.term || kind == raftpb.MsgPreVoteResp && !input.GetReject())
+}
+
 func (g *group) handleRaftMessage(sender int, encoded []byte) {
 	input := parseRaftMessage(sender, g.signer, encoded)
-	if input == nil || g.isSuspected(sender) || len(g.delayed) > maxDelayedCount {
+	if input == nil || g.isSuspected(sender) && !g.isFollowerResponse(input) || len(g.delayed) > maxDelayedCount {
 		return
 	}
 	kind := input.GetType()
+	g.handlingCost += time.Duration(len(input.GetEntries())) * entryCost
 	if kind == raftpb.MsgAppResp {
 		g.lastAppends[sender] = sentAppend{}
 	}
 	switch {
 	case kind == raftpb.MsgAppResp && input.GetIndex() > g.log.lastIndex, kind == raftpb.MsgTimeoutNow && sender != g.election.leader:
 		return
-	case kind == raftpb.MsgApp && g.log.size > 2*maxLogSize:
+	case kind == raftpb.MsgApp && (g.log.size > 2*maxLogSize || g.db.unsyncedSize > maxUnsyncedSize):
 		input.Entries = nil
 	case kind == raftpb.MsgHeartbeat && input.GetCommit() > g.log.lastIndex:
 		// This disk was rolled back. A leader never lowers what a follower has acknowledged, so only a new term repairs that.
-		input = &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: input.From, To: input.To, Term: new(input.GetTerm() + 1)}
-		g.hasLostEntries = true
+		// The answer to the heartbeat tells the leader of that term, because it may have paused its appends.
+		if input.GetTerm() >= g.election.term {
+			g.lostEntry.index, g.lostEntry.maxTerm = input.GetCommit(), input.GetTerm()
+			g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: input.From, To: input.To, Term: new(input.GetTerm() + 1)})
+		}
+		input.Commit = nil
 	case kind == raftpb.MsgHeartbeat:
 		// After a rollback, an entry of an earlier term may differ from the one that was acknowledged.
 		if term, _ := g.log.Term(input.GetCommit()); term != input.GetTerm() {

@@ -1,13 +1,14 @@
 // Package directory makes a relay one of the few that sign checkpoints (docs/checkpoints.md).
 //
 // Pooled messages (propose.go) and signed reports (poll.go, seal.go) enter a raft log (consensus.go, election.go,
-// raftlog.go, snapshot.go). The sequencer turns that log into checkpoints (sequencer.go, verdict.go, report.go,
+// suspicion.go, raftlog.go, snapshot.go). The sequencer turns that log into checkpoints (sequencer.go, verdict.go, report.go,
 // floor.go, index.go), which a quorum signs (sign.go). These invariants hold:
 //
 //   - A checkpoint is a function of the epoch and the committed log alone.
 //   - A directory signs only after its bodies and the commit index are durable, and so once per height.
 //   - State from a peer, whether a snapshot or the index, is used only if it matches a signed hash.
 //   - An entry is deleted only after most relays and this node's inbox have stored what it lists.
+//   - A peer causes work, memory and replies only at a bounded rate (budget.go).
 package directory
 
 import (
@@ -22,6 +23,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
@@ -52,6 +54,8 @@ const (
 	kindBodyRequest
 	kindBodyReply
 	kindRegistryChange
+	kindAccusation
+	kindCount
 )
 
 // Config connects a Directory to the rest of its node.
@@ -69,6 +73,8 @@ type Config struct {
 	IsFaultyMonitor func(now clock.Instant, member roster.Index) bool
 	// IsSigningBitmaps reports whether this node has just had a bitmap of member.
 	IsSigningBitmaps func(now clock.Instant, member roster.Index) bool
+	// IsTokenBound is token.Scheme.IsBound.
+	IsTokenBound func(spent message.Token, id message.ID) bool
 	// SetPeers names the members to keep links with. Send returns false if peer has none.
 	SetPeers func(peers []roster.Index)
 	Send     func(peer roster.Index, payload []byte) bool
@@ -89,10 +95,14 @@ type Directory struct {
 	index *listingIndex
 	epoch *chain.Epoch
 	peers []roster.Index
+	// indexRequests is indexed like peers.
+	indexRequests []indexRequest
 	// group is nil unless this node is a working directory of epoch.
 	group    *group
 	reopenAt clock.Local
 	problem  error
+	// isReading: the latest Tick has awaited the storage.
+	isReading bool
 }
 
 // Status describes a node's work as a directory.
@@ -101,10 +111,13 @@ type Status struct {
 	IsAppointed, IsSigning, IsLeader bool
 	// Index has the positions whose index this node can give to a later epoch, appointed or not.
 	Index chain.Range
-	// WasRolledBack: this process has found that its disk had lost synced entries, and has fetched them again.
+	// WasRolledBack: this process has fetched entries again that, according to a leader, its disk had synced.
 	WasRolledBack bool
 	// Registry is the version after the applied entries, or nil until those of an earlier process are applied again.
 	Registry *chain.RegistryVersion
+	// ComputedHeight and ComputedTime are those of the latest checkpoint that it has computed from its own durable log.
+	ComputedHeight chain.Height
+	ComputedTime   clock.Network
 	// Problem is why an appointed directory does not sign, or nil.
 	Problem error
 }
@@ -124,15 +137,22 @@ func New(config Config) *Directory {
 // mayReport says that the node trusts its time and its head.
 func (directory *Directory) Tick(now clock.Instant, mayReport bool) {
 	directory.now, directory.mayReport = now, mayReport
+	isDue := now.Local >= directory.NextTick()
+	if directory.group == nil {
+		directory.tickedAt, directory.isReading = now.Local, false
+	}
 	if !directory.openDatabase() {
 		return
 	}
+	previous := directory.group
 	directory.followEpoch()
+	directory.answerIndexRequests()
 	g := directory.group
-	if g == nil || now.Local < directory.NextTick() {
+	if g == nil || g == previous && !isDue {
 		return
 	}
-	directory.tickedAt, directory.problem = now.Local, g.runTimers()
+	directory.tickedAt = now.Local
+	directory.recordResult(g.runTimers())
 	if g.failure != nil {
 		directory.group, directory.problem, directory.reopenAt = nil, g.failure, now.Local.Add(requestTimeout)
 		if errors.Is(g.failure, errDiverged) {
@@ -141,10 +161,19 @@ func (directory *Directory) Tick(now clock.Instant, mayReport bool) {
 	}
 }
 
+// recordResult takes a read in progress for no problem. The storage's driver reports one that is overdue.
+func (directory *Directory) recordResult(err error) {
+	if directory.isReading = errors.Is(err, ErrReadPending); !directory.isReading {
+		directory.problem = err
+	}
+}
+
 // NextTick returns when Tick is next due.
 func (directory *Directory) NextTick() clock.Local {
 	g, interval := directory.group, idleTickInterval
 	switch {
+	case directory.isReading || directory.hasIndexRequest():
+		interval = busyTickInterval
 	case g == nil:
 		return clock.Never
 	case directory.problem != nil:
@@ -155,6 +184,9 @@ func (directory *Directory) NextTick() clock.Local {
 	case !g.hasIndex() || g.election.leader != noSigner && (g.hasUnreplicatedMessages() || g.proposer.cursor < g.Inbox.GetLastSerial()):
 		interval = activeTickInterval
 	}
+	if g == nil {
+		return directory.tickedAt.Add(interval)
+	}
 	return min(directory.tickedAt.Add(interval), g.getElectionDeadline())
 }
 
@@ -164,7 +196,7 @@ func (directory *Directory) openDatabase() bool {
 		return directory.db != nil
 	}
 	value, err := directory.Storage.Get([]byte{prefixIndexRange})
-	if directory.problem = err; err != nil {
+	if directory.recordResult(err); err != nil {
 		return false
 	}
 	count := directory.Storage.CountSynced()
@@ -198,9 +230,12 @@ func (directory *Directory) followEpoch() {
 		return
 	}
 	if directory.db.updateSyncedCount(); signer != noSigner && directory.db.isSynced() && directory.now.Local >= directory.reopenAt {
-		directory.reopenAt = directory.now.Local.Add(requestTimeout)
-		if directory.group, directory.problem = openGroup(directory, signer); directory.problem != nil {
-			directory.group = nil
+		opened, err := openGroup(directory, signer)
+		if directory.recordResult(err); !directory.isReading {
+			directory.reopenAt = directory.now.Local.Add(requestTimeout)
+		}
+		if err == nil {
+			directory.group = opened
 		}
 	}
 }
@@ -224,7 +259,7 @@ func (directory *Directory) updatePeers(isAppointed bool) {
 		}
 	}
 	if !slices.Equal(peers, directory.peers) {
-		directory.peers = slices.Clone(peers)
+		directory.peers, directory.indexRequests = slices.Clone(peers), make([]indexRequest, len(peers))
 		directory.SetPeers(directory.peers)
 	}
 }
@@ -244,10 +279,13 @@ func (directory *Directory) HandleMessage(now clock.Instant, from roster.Index, 
 	directory.now = now
 	switch g := directory.group; {
 	case kind == kindIndexRequest:
-		directory.handleIndexRequest(from, reader.Remaining)
+		directory.handleIndexRequest(slices.Index(directory.peers, from), reader.Remaining)
 	case g == nil || g.failure != nil:
 	case kind == kindIndexChunk:
-		g.handleIndexChunk(reader.Remaining)
+		if budget := &directory.indexRequests[slices.Index(directory.peers, from)].chunkBudget; !budget.isInDebt(now.Local) {
+			budget.chargeCost(now.Local, messageCost+getSizeCost(len(payload)), maxMessageCredit)
+			g.handleIndexChunk(reader.Remaining)
+		}
 	case findSigner(g.directories, from) != noSigner:
 		g.handleMessage(findSigner(g.directories, from), kind, reader.Remaining)
 	}
@@ -264,13 +302,14 @@ func (directory *Directory) GetStatus() (status Status) {
 	}
 	status.IsAppointed, status.Problem = true, directory.problem
 	switch g := directory.group; {
-	case status.Problem != nil || directory.now == clock.Instant{}:
+	case status.Problem != nil || directory.now == clock.Instant{} || directory.db == nil && directory.isReading:
 	case directory.key == nil || directory.findOwnSigner(epoch.GetTerm()) == noSigner:
 		status.Problem = errKeyLost
 	case g != nil && !g.hasIndex():
 		status.Problem = ErrIndexMissing
 	case g != nil:
 		status.IsSigning, status.IsLeader, status.WasRolledBack = true, g.isLeader(), g.hasLostEntries
+		status.ComputedHeight, status.ComputedTime = g.sequencer.state.header.Height, g.sequencer.state.header.Time
 		if g.epoch == epoch && g.appliedIndex >= g.restoredIndex {
 			status.Registry = new(g.sequencer.registry)
 		}

@@ -20,10 +20,6 @@ const (
 	maxBackoffCount = 4
 	// quorumTimeout without a quorum's responses ends a leader's term.
 	quorumTimeout = 2 * time.Second
-	// omissionTimeout is the age of its own latest report in the chain at which a follower suspects the leader.
-	omissionTimeout = 5 * time.Second
-	// suspicionDuration is how long it then ignores that leader. If a quorum does, that suffices for an election.
-	suspicionDuration = 3 * time.Second
 	// syncTimeout is how long a leader's own disk may hold up the next seal.
 	syncTimeout = 750 * time.Millisecond
 	// leaderTransferInterval bounds the share of the time in which unanswered transfers, of quorumTimeout each, block proposals.
@@ -42,12 +38,6 @@ type election struct {
 	changeWaitsUntil clock.Local
 	// isPostponed: a candidate has delayed campaignAt.
 	isPostponed bool
-	// excusedAt is the latest time at which the leader could not be expected to include this directory's report.
-	excusedAt clock.Local
-	// suspicionCount is the number of suspicions since this directory's report was last included.
-	suspicionCount int
-	suspect        int
-	suspectedUntil clock.Local
 }
 
 func (g *group) isLeader() bool { return g.election.leader == g.signer }
@@ -77,10 +67,9 @@ func (g *group) recordLeaderContact() {
 func (g *group) observeLeader() {
 	timer, status := &g.election, g.node.BasicStatus()
 	if status.GetTerm() != timer.term {
-		timer.term, timer.leader, timer.excusedAt = status.GetTerm(), noSigner, g.now.Local
+		timer.term, timer.leader = status.GetTerm(), noSigner
 		timer.failedCount++
 		g.resetElectionTimer()
-		g.proposer = proposer{}
 	}
 	leader := getSigner(status.Lead)
 	if leader == timer.leader {
@@ -89,6 +78,7 @@ func (g *group) observeLeader() {
 	if timer.leader = leader; leader != noSigner {
 		timer.lastLeader, timer.failedCount = leader, 0
 		g.recordLeaderContact()
+		g.restartProposals()
 	}
 	g.leadership = newLeadership(len(g.sequencer.arrivals))
 }
@@ -107,7 +97,6 @@ func (g *group) tickElection() {
 			g.callRaft(g.node.Campaign)
 		}
 	}
-	g.checkReportAge()
 }
 
 func (g *group) getElectionDeadline() clock.Local {
@@ -141,36 +130,11 @@ func (g *group) transferLeadership() {
 	for range g.directories {
 		lead.transferOffset++
 		signer := (g.signer + lead.transferOffset) % len(g.directories)
-		received, wasSuspected := &g.reports[signer], signer == g.election.suspect && g.election.suspectedUntil != 0
+		received, wasSuspected := &g.reports[signer], signer == g.suspicion.suspect && g.suspicion.suspectedUntil != 0
 		if signer != g.signer && !wasSuspected && g.now.Local < received.expiresAt && received.Report.AppliedHeight >= minHeight {
 			lead.nextTransferAt = g.now.Local.Add(leaderTransferInterval)
 			g.callRaft(func() error { g.node.TransferLeader(getRaftID(signer)); return nil })
 			return
 		}
 	}
-}
-
-// checkReportAge suspects a leader that sends heartbeats, but seals nothing or omits this directory's reports.
-func (g *group) checkReportAge() {
-	timer, current := &g.election, g.sequencer.state
-	switch {
-	case g.now.Network.Sub(current.reporters[g.signer].Report.Clock) < omissionTimeout:
-		timer.suspicionCount = 0
-	case timer.leader == noSigner || g.isLeader() || !g.canReport() || current.header.Height+1 < g.Inbox.Chain.Head().Height,
-		isHalted(&current.header) && g.poll.provenHeight <= current.header.ReplicatedHeight:
-		timer.excusedAt = g.now.Local
-	case g.now.Local.Sub(timer.excusedAt) >= omissionTimeout<<min(timer.suspicionCount, maxBackoffCount):
-		g.suspectLeader()
-	}
-}
-
-func (g *group) suspectLeader() {
-	timer := &g.election
-	timer.suspect, timer.suspectedUntil, timer.excusedAt = timer.leader, g.now.Local.Add(suspicionDuration), g.now.Local
-	timer.suspicionCount++
-	g.proposer = proposer{}
-}
-
-func (g *group) isSuspected(signer int) bool {
-	return signer == g.election.suspect && g.now.Local < g.election.suspectedUntil
 }

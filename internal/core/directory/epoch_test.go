@@ -73,7 +73,7 @@ func TestIndexIsRebuiltFromTheFloor(t *testing.T) {
 	ended := c.signChannel(2, "ended")
 	c.poolAt(c.hosts, ended[0])
 	c.awaitReplicated(3*time.Second, ended[0])
-	c.runFor(time.Second)
+	c.runFor(3 * time.Second) // Its age counts once the checkpoint that declares it replicated is replicated too.
 	c.now = c.now.Add(time.Hour)
 	c.restartHost(c.hosts[0])
 	c.awaitProgress(3 * time.Second)

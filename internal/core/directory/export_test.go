@@ -91,3 +91,47 @@ func (directory *Directory) EncodeRaftMessage(typeIndex int, offsets [5]int, isR
 	}
 	return encoded
 }
+
+// StartTerm makes a leader win the next term at once.
+func (directory *Directory) StartTerm() {
+	g := directory.group
+	for _, kind := range []raftpb.MessageType{raftpb.MsgAppResp, raftpb.MsgTimeoutNow} {
+		g.stepRaft(&raftpb.Message{Type: kind.Enum(), From: new(getRaftID((g.signer + 1) % len(g.directories))), To: new(getRaftID(g.signer)), Term: new(g.election.term + 1)})
+	}
+}
+
+// AppendSeal makes a leader append the latest reports of signers, whether or not a seal is due.
+func (directory *Directory) AppendSeal(signers ...int) {
+	g := directory.group
+	var reports []signedReport
+	for _, signer := range signers {
+		reports = append(reports, g.reports[signer].signedReport)
+	}
+	g.callRaft(func() error { return g.node.Propose(codec.AppendList([]byte{entrySeal}, reports)) })
+}
+
+// EncodeRequests returns a message of each kind whose reply is much larger than itself.
+func (directory *Directory) EncodeRequests() map[string][]byte {
+	g, offsets, largest := directory.group, make([]uint16, 64), &raftpb.Entry{}
+	for index := range offsets {
+		offsets[index] = uint16(index)
+	}
+	for _, entry := range g.log.listEntries(g.log.snapshotIndex+1, g.log.lastIndex) {
+		if len(entry.GetData()) > len(largest.GetData()) {
+			largest = entry
+		}
+	}
+	return map[string][]byte{
+		"index":    g.encodeMessage(kindIndexRequest, chain.Range{End: indexChunkLength}),
+		"snapshot": g.encodeMessage(kindSnapshotRequest, snapshotCursor{RaftIndex: g.log.snapshotIndex}),
+		"bodies":   codec.AppendList(g.encodeMessage(kindBodyRequest, largest.GetIndex()), offsets),
+	}
+}
+
+// EncodeIncompleteAppend returns an append of a later term whose body nobody has.
+func (directory *Directory) EncodeIncompleteAppend(termIncrement uint64) []byte {
+	data := codec.AppendList(codec.Append([]byte{entryAbbreviated}, chain.Hash{}), []message.Fingerprint{{}})
+	return directory.EncodeRaftMessage(0, [5]int{int(termIncrement)}, false, [][]byte{data})
+}
+
+func IsRegistryChange(payload []byte) bool { return messageKind(payload[0]) == kindRegistryChange }

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
@@ -16,6 +17,8 @@ const (
 	floorStepCount = 128
 	// maxSegmentCount bounds state.history when the parameters change.
 	maxSegmentCount = 8 * floorStepCount
+	// maxReplicationDelay exceeds the time from a checkpoint's Time to its replication while nothing fails.
+	maxReplicationDelay = 5 * time.Second
 	// maxClosingCount bounds state.closings when Time passes many hours within chain.HourClosingDelay.
 	maxClosingCount = 64
 )
@@ -27,7 +30,7 @@ type segment struct {
 	Hash            chain.Hash
 	FirstTime, Time clock.Network
 	Size            uint64
-	// ReplicatedAt is the Time of the checkpoint that has declared it replicated, from which its age counts.
+	// ReplicatedAt is the Time of the checkpoint that has declared it replicated, from which its age counts. postponeAges can raise it.
 	ReplicatedAt clock.Network
 	// BarHour exceeds the hour of each listing.
 	BarHour message.Hour
@@ -81,6 +84,18 @@ func (s *state) extendHistory(added segment) {
 	earlier, later := s.history[index], &s.history[index+1]
 	later.FirstTime, later.Size, later.BarHour = earlier.FirstTime, earlier.Size+later.Size, max(earlier.BarHour, later.BarHour)
 	s.history = slices.Delete(s.history, index, index+1)
+}
+
+// postponeAges takes the segments that were unreplicated before this checkpoint. A checkpoint can be signed long after its Time,
+// and senders accept only then. Its replication shows that it is signed, so what it has declared replicated ages from about then.
+func (s *state) postponeAges(previous []segment) {
+	for _, declaring := range previous {
+		for index, kept := range s.history {
+			if declaring.Height <= s.header.ReplicatedHeight && kept.ReplicatedAt == declaring.Time {
+				s.history[index].ReplicatedAt = max(kept.ReplicatedAt, s.header.Time.Add(-maxReplicationDelay))
+			}
+		}
+	}
 }
 
 // advanceFloor passes each segment that lies entirely beyond the history's size or duration.

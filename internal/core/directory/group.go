@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -23,7 +24,9 @@ type group struct {
 	signer int
 	// failure, if not nil, has stopped the group.
 	failure error
-	// hasLostEntries: the leader has committed entries that this directory had acknowledged, and lacks.
+	// lostEntry is the last that a leader has committed with this directory's acknowledgment, and that this one lacked.
+	lostEntry struct{ index, maxTerm uint64 }
+	// hasLostEntries: it has fetched and applied lostEntry since.
 	hasLostEntries bool
 	// restoredIndex was committed when the group was opened.
 	restoredIndex uint64
@@ -31,12 +34,14 @@ type group struct {
 	node        *raft.RawNode
 	log         *raftLog
 	delayed     []delayedMessages
-	appends     appendQueue
+	appends     [chain.MaxDirectoryCount]appendQueue
 	lastAppends [chain.MaxDirectoryCount]sentAppend
 	// The entries up to committedIndex are committed, and durable here.
 	committedIndex, appliedIndex uint64
 	election                     election
 	leadership                   leadership
+	suspicion                    suspicion
+	waitingChange                waitingChange
 
 	// isApplying: the last call of applyCommitted has left entries for the next.
 	isApplying   bool
@@ -53,6 +58,10 @@ type group struct {
 	poll       poll
 	reports    [chain.MaxDirectoryCount]receivedReport
 	reportedAt clock.Local
+
+	budgets [chain.MaxDirectoryCount][kindCount]workBudget
+	// handlingCost is the cost of the present message so far.
+	handlingCost time.Duration
 }
 
 func openGroup(directory *Directory, signer int) (*group, error) {
@@ -78,6 +87,7 @@ func openGroup(directory *Directory, signer int) (*group, error) {
 }
 
 func (g *group) sendTo(signer int, payload []byte) bool {
+	g.handlingCost += getSizeCost(len(payload))
 	return g.Send(g.directories[signer].Member, payload)
 }
 
@@ -99,6 +109,7 @@ func (g *group) runTimers() error {
 	g.tickPoll()
 	g.throughput.decaySize(g.now.Local)
 	g.proposePooled()
+	g.tickSuspicion()
 	g.sendReportIfDue()
 	g.transferLeadership()
 	g.sealIfDue()
@@ -117,6 +128,7 @@ func (g *group) applyCommitted() error {
 		}
 		g.compaction.appliedSize += len(entry.GetData()) + entryOverhead
 		g.throughput.recentSize += float64(len(entry.GetData()))
+		g.hasLostEntries = g.hasLostEntries || entry.GetIndex() == g.lostEntry.index && entry.GetTerm() <= g.lostEntry.maxTerm
 		if g.appliedIndex++; checkpoint == nil {
 			continue
 		}
@@ -135,7 +147,18 @@ func (g *group) applyCommitted() error {
 }
 
 func (g *group) handleMessage(sender int, kind messageKind, encoded []byte) {
+	if kind >= kindCount || g.budgets[sender][kind].isInDebt(g.now.Local) {
+		return
+	}
+	g.handlingCost = messageCost + getSizeCost(len(encoded))
+	g.dispatchMessage(sender, kind, encoded)
+	g.budgets[sender][kind].chargeCost(g.now.Local, g.handlingCost, maxMessageCredit)
+}
+
+func (g *group) dispatchMessage(sender int, kind messageKind, encoded []byte) {
 	switch kind {
+	case kindAccusation:
+		g.handleAccusation(sender, encoded)
 	case kindRaft:
 		g.handleRaftMessage(sender, encoded)
 	case kindReport:

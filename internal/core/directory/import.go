@@ -81,7 +81,7 @@ func (seq *sequencer) applyImport(signed []byte) {
 		!seq.epoch.GetTerm().Directories[importSigner].Key.Verify(getImportSignatureInput(seq.network, seq.epoch, signed[len(signature):]), signature[:]) {
 		return
 	}
-	if bodies := parseBodies(seq.network, reader.Remaining, maxReadCount); len(links) <= len(bodies) && len(seq.arrivals)+len(bodies) <= seq.getArrivalLimit() {
+	if bodies := seq.parseBodies(reader.Remaining, maxReadCount); len(links) <= len(bodies) && len(seq.arrivals)+len(bodies) <= seq.getArrivalLimit() {
 		seq.arrivals, seq.imported = append(seq.arrivals, bodies...), pendingImport{header, append(seq.imported.links, links...)}
 	}
 }

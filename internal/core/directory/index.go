@@ -65,9 +65,16 @@ type listingIndex struct {
 
 func getIDKey(id message.ID) []byte { return append([]byte{prefixID}, id[:]...) }
 
-func (index *listingIndex) readRecord(position chain.Position) (record indexRecord, err error) {
+func (index *listingIndex) readRecord(position chain.Position) (indexRecord, error) {
 	value, err := index.db.readValue(getNumberKey(prefixPosition, position))
-	if err == nil && !codec.Decode(value, record.ID[:], (*uint64)(&record.PredecessorDistance)) {
+	if err != nil {
+		return indexRecord{}, err
+	}
+	return decodeRecord(position, value)
+}
+
+func decodeRecord(position chain.Position, value []byte) (record indexRecord, err error) {
+	if !codec.Decode(value, record.ID[:], (*uint64)(&record.PredecessorDistance)) {
 		err = fmt.Errorf("%w: the index lacks position %d", errDamaged, position)
 	}
 	return record, err
@@ -125,14 +132,15 @@ func (index *listingIndex) readLastChunk(span chain.Range) (indexChunk, error) {
 		}
 		copy(chunk.previousHash[:], value)
 	}
-	for position := chunk.first; position < span.End; position++ {
-		record, err := index.readRecord(position)
+	values, err := index.db.readNumbered(prefixPosition, uint64(chunk.first), int(span.End-chunk.first))
+	for _, value := range values {
+		record, err := decodeRecord(chunk.getEnd(), value)
 		if err != nil {
 			return chunk, err
 		}
 		chunk.records = append(chunk.records, record)
 	}
-	return chunk, nil
+	return chunk, err
 }
 
 // matchesHash reports whether the index has the records of span, and their hash is expected.

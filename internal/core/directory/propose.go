@@ -19,15 +19,17 @@ const (
 	repeatDelay = time.Second
 	// predecessorTimeout is how long a successor awaits its predecessor before it is proposed as an orphan.
 	predecessorTimeout = 2 * time.Second
-	// maxOmissionCount proposals of one message without a verdict make a follower suspect the leader.
+	// maxOmissionCount proposals of one message without a verdict make a follower accuse the leader.
 	maxOmissionCount = 4
+	// maxOvertakingCount verdicts beyond the size of its pool do so too, which no padding of the checkpoints evades.
+	maxOvertakingCount = 2 * chain.MaxVerdictCount
 	// maxTrackedCount bounds proposer.tracked. The rest of the pool waits for its turn.
 	maxTrackedCount = 3 * chain.MaxVerdictCount
 	// maxReadCount bounds the messages that one event reads, so that cells are not delayed.
 	maxReadCount = 512
 )
 
-// proposer offers the messages of this node's pool to the log, oldest first. It restarts with each term.
+// proposer offers the messages of this node's pool to the log, oldest first.
 type proposer struct {
 	// cursor is the last inbox.Entry.Serial that was added to tracked.
 	cursor  uint64
@@ -44,28 +46,53 @@ type proposal struct {
 	body             *message.Message
 	trackedAt, dueAt clock.Local
 	isFinished       bool
+	// spareCount is proposer.spareCount at the latest attempt, and pooledCount the size of the pool at trackedAt.
+	spareCount, pooledCount int
+	// omissions is indexed by the leader.
+	omissions [chain.MaxDirectoryCount]omission
+}
+
+// omission is what has happened under one leader since a message was tracked or set aside.
+type omission struct {
 	// attemptCount counts a repeat only if proposer.spareCount has changed, so that a backlog is no omission.
-	attemptCount, spareCount int
+	attemptCount, verdictCount int
+}
+
+func (tracked *proposal) isOmittedBy(leader int) bool {
+	counts := tracked.omissions[leader]
+	return counts.attemptCount > maxOmissionCount || counts.verdictCount > tracked.pooledCount+maxOvertakingCount
+}
+
+// getDueTime returns when to propose entry for the first time under the present leader.
+func (g *group) getDueTime(entry *inbox.Entry) clock.Local {
+	switch {
+	case g.isLeader() && g.isLoaded():
+		return max(entry.AddedAt.Add(spreadDelay), g.now.Local)
+	case g.isLeader():
+		return g.now.Local
+	case g.isLoaded():
+		return g.now.Local.Add(3 * forwardDelay)
+	}
+	return g.now.Local.Add(forwardDelay)
+}
+
+// restartProposals follows an election. It postpones nothing, or a leader could prevent all proposals by new terms.
+func (g *group) restartProposals() {
+	g.proposer.nextForwardAt = g.now.Local
+	for _, tracked := range g.proposer.tracked {
+		tracked.dueAt = min(tracked.dueAt, g.getDueTime(tracked.entry))
+	}
 }
 
 func (g *group) trackPool() {
 	p := &g.proposer
 	p.tracked = slices.DeleteFunc(p.tracked, func(tracked *proposal) bool { return tracked.isFinished || !tracked.entry.IsPooled() })
-	var minAge, delay time.Duration
-	switch {
-	case g.isLeader() && g.isLoaded():
-		minAge = spreadDelay
-	case g.isLoaded():
-		delay = 3 * forwardDelay
-	case !g.isLeader():
-		delay = forwardDelay
-	}
 	for _, entry := range g.Inbox.ListEntries(p.cursor) {
 		if len(p.tracked) == maxTrackedCount {
 			return
 		}
 		if p.cursor = entry.Serial; entry.IsPooled() {
-			p.tracked = append(p.tracked, &proposal{entry: entry, trackedAt: g.now.Local, dueAt: max(entry.AddedAt.Add(minAge), g.now.Local.Add(delay)), spareCount: -1})
+			p.tracked = append(p.tracked, &proposal{entry: entry, trackedAt: g.now.Local, dueAt: g.getDueTime(entry), spareCount: -1, pooledCount: g.Inbox.CountPooled()})
 		}
 	}
 	p.cursor = g.Inbox.GetLastSerial()
@@ -83,6 +110,9 @@ func (g *group) proposePooled() {
 		g.appendBodies(g.selectBodies(g.countAppendable(), g.getAppendableSize()))
 		return
 	}
+	if slices.ContainsFunc(g.proposer.tracked, func(tracked *proposal) bool { return tracked.isOmittedBy(g.election.leader) }) {
+		g.accuseSigner(g.election.leader)
+	}
 	if g.now.Local < g.proposer.nextForwardAt || g.appliedIndex < g.committedIndex {
 		return
 	}
@@ -94,16 +124,13 @@ func (g *group) proposePooled() {
 		g.proposer.nextForwardAt = g.now.Local.Add(requestTimeout)
 		g.sendTo(g.election.leader, encoded)
 	}
-	if slices.ContainsFunc(g.proposer.tracked, func(tracked *proposal) bool { return tracked.attemptCount > maxOmissionCount }) {
-		g.suspectLeader()
-	}
 }
 
 // listDue returns the proposals that are due and whose bodies are at hand, predecessors first.
 func (g *group) listDue() (due []*proposal) {
 	readCount := 0
 	for _, tracked := range g.proposer.tracked {
-		if g.now.Local < tracked.dueAt {
+		if g.now.Local < tracked.dueAt || tracked.isFinished {
 			continue
 		}
 		if tracked.body == nil && readCount < maxReadCount {
@@ -140,7 +167,8 @@ func (g *group) selectBodies(maxCount, maxSize int) (bodies []*message.Message) 
 			continue
 		}
 		if due.dueAt = g.now.Local.Add(repeatDelay); due.spareCount != g.proposer.spareCount {
-			due.attemptCount, due.spareCount = due.attemptCount+1, g.proposer.spareCount
+			due.omissions[g.election.leader].attemptCount++
+			due.spareCount = g.proposer.spareCount
 		}
 		isSelected[body.ID()], bodies, maxSize = true, append(bodies, body), maxSize-len(body.Bytes())
 	}
@@ -153,19 +181,29 @@ func (g *group) isListedFrom(id message.ID, first chain.Position) bool {
 	return isListed && position >= first
 }
 
-// recordVerdicts delays the repeats of the messages that a checkpoint has set aside. Some stay
-// pooled, although the leader has not omitted them, and each further verdict counts as load.
+// recordVerdicts counts a checkpoint against the messages that it omits, and delays the repeats of those that it sets
+// aside. Some of these stay pooled, although the leader has not omitted them, and each further verdict counts as load.
 func (g *group) recordVerdicts(checkpoint *chain.Checkpoint) {
-	if len(checkpoint.Listings)+len(checkpoint.Rejections) < maxReadCount && g.log.size < maxLogSize/2 {
+	verdictCount := len(checkpoint.Listings) + len(checkpoint.Rejections)
+	if verdictCount < maxReadCount {
 		g.proposer.spareCount++
 	}
-	isRejected := map[message.Fingerprint]bool{}
+	isListedByFingerprint := make(map[message.Fingerprint]bool, verdictCount)
 	for _, rejection := range checkpoint.Rejections {
-		isRejected[message.NewFingerprint(rejection.Hour, rejection.ID)] = true
+		isListedByFingerprint[message.NewFingerprint(rejection.Hour, rejection.ID)] = false
+	}
+	for index := range checkpoint.Listings {
+		isListedByFingerprint[checkpoint.Listings[index].Fingerprint()] = true
 	}
 	for _, tracked := range g.proposer.tracked {
-		if isRejected[tracked.entry.Fingerprint] {
-			tracked.attemptCount, tracked.dueAt = 0, g.now.Local.Add(omissionTimeout)
+		switch isListed, hasVerdict := isListedByFingerprint[tracked.entry.Fingerprint]; {
+		case isListed:
+			tracked.isFinished = true
+		case hasVerdict:
+			clear(tracked.omissions[:])
+			tracked.dueAt = g.now.Local.Add(omissionTimeout)
+		default:
+			tracked.omissions[g.election.lastLeader].verdictCount += verdictCount
 		}
 	}
 }
@@ -173,8 +211,9 @@ func (g *group) recordVerdicts(checkpoint *chain.Checkpoint) {
 func (g *group) handleProposal(sender int, encoded []byte) {
 	// Without an acknowledgement the follower pauses, so it sends little of a backlog that the leader has too.
 	if maxCount := min(g.countAppendable(), maxReadCount); maxCount > 0 && g.getAppendableSize() > -minWindowSize {
-		previousCount := g.leadership.unsealedCount
-		g.appendBodies(slices.DeleteFunc(parseBodies(g.network, encoded, maxCount), func(body *message.Message) bool { return g.isListedFrom(body.ID(), g.sequencer.state.header.Floor) }))
+		previousCount, bodies := g.leadership.unsealedCount, parseUnverified(g.network, encoded, maxCount)
+		g.handlingCost += time.Duration(len(bodies)) * proposedBodyCost
+		g.appendBodies(slices.DeleteFunc(selectSigned(bodies), func(body *message.Message) bool { return g.isListedFrom(body.ID(), g.sequencer.state.header.Floor) }))
 		if g.leadership.unsealedCount > previousCount {
 			g.sendTo(sender, g.encodeMessage(kindProposalAck))
 		}

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -43,8 +42,11 @@ func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLo
 	groupValue, groupErr := db.readValue([]byte{prefixGroup})
 	snapshotValue, snapshotErr := db.readValue([]byte{prefixSnapshot})
 	hardStateValue, hardStateErr := db.readValue([]byte{prefixHardState})
-	entries, entriesErr := readEntries(db)
-	if err := errors.Join(groupErr, snapshotErr, hardStateErr, entriesErr); err != nil {
+	if err := errors.Join(groupErr, snapshotErr, hardStateErr); err != nil {
+		return nil, err
+	}
+	entries, err := readEntries(db)
+	if err != nil {
 		return nil, err
 	}
 	var stored groupRecord
@@ -70,15 +72,15 @@ func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLo
 }
 
 func readEntries(db *database) (entries []*raftpb.Entry, err error) {
-	err = db.storage.Scan([]byte{prefixEntry}, func(key, value []byte) bool {
+	stored, err := db.storage.ReadRange([]byte{prefixEntry}, []byte{prefixEntry + 1})
+	for _, entry := range stored {
 		var index, term uint64
-		reader := codec.NewReader(value)
-		if reader.ReadValues(&term); key[0] != prefixEntry || reader.Err != nil || !codec.Decode(key[1:], &index) {
-			return false
+		reader := codec.NewReader(entry.Value)
+		if reader.ReadValues(&term); reader.Err != nil || !codec.Decode(entry.Key[1:], &index) {
+			break
 		}
-		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: bytes.Clone(reader.Remaining)})
-		return true
-	})
+		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: reader.Remaining})
+	}
 	return entries, err
 }
 

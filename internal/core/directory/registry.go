@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"time"
+
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/codec"
@@ -12,15 +14,47 @@ import (
 // ProposeRegistryChange passes change to the leader. The caller repeats it until Status.Registry shows a result.
 func (directory *Directory) ProposeRegistryChange(now clock.Instant, change *chain.RegistryChange) {
 	directory.now = now
-	switch g := directory.group; {
-	case g == nil || g.failure != nil:
-	case g.election.leader == noSigner:
+	g := directory.group
+	if g == nil || g.failure != nil {
+		return
+	}
+	g.recordWaitingChange(change)
+	switch g.election.leader {
+	case noSigner:
 		g.election.changeWaitsUntil = max(g.election.campaignAt, now.Local).Add(electionTimeout)
-	case g.election.leader == g.signer:
+	case g.signer:
 		g.handleRegistryChange(codec.Append(nil, change))
 	default:
 		g.sendTo(g.election.leader, g.encodeMessage(kindRegistryChange, change))
 	}
+}
+
+// waitingChange describes the valid changes that the operator has given to this directory while the registry had version.
+type waitingChange struct {
+	version          chain.RegistryVersion
+	since, expiresAt clock.Local
+}
+
+func (g *group) recordWaitingChange(change *chain.RegistryChange) {
+	if !change.CanFollow(g.sequencer.registry, g.sequencer.operator) {
+		return
+	}
+	if !g.hasWaitingChange() {
+		g.waitingChange = waitingChange{version: g.sequencer.registry, since: g.now.Local}
+	}
+	g.waitingChange.expiresAt = g.now.Local.Add(omissionTimeout / 2)
+}
+
+func (g *group) hasWaitingChange() bool {
+	return g.now.Local < g.waitingChange.expiresAt && g.waitingChange.version == g.sequencer.registry && g.hasIndex()
+}
+
+// getChangeAge returns for how long the operator has repeated a change without a result, or 0.
+func (g *group) getChangeAge() time.Duration {
+	if !g.hasWaitingChange() {
+		return 0
+	}
+	return g.now.Local.Sub(g.waitingChange.since)
 }
 
 // handleRegistryChange appends one valid change at a time, so repeats do not grow the log.

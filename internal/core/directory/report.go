@@ -54,7 +54,24 @@ type report struct {
 	IsSaturated bool
 	Parameters  parameters
 	// FaultyMonitors has bit i set if the directory at index i should not be the monitor, and BitmapSigners if its bitmaps arrive.
+	// BitmapSigners also has revisedRulesBit.
 	FaultyMonitors, BitmapSigners uint8
+}
+
+// revisedRulesBit says that a directory knows the rules that hasRevisedRules selects. The first release with checkpoints leaves it clear.
+const revisedRulesBit = 1 << 7
+
+// hasRevisedRules reports whether all directories that have reported, and so many as quorum, set revisedRulesBit.
+// Every release must compute the same checkpoints from one log, so a rule can change only by an entry of that log.
+func (s *state) hasRevisedRules(quorum int) bool {
+	for _, known := range s.reporters {
+		if known.Report.BitmapSigners&revisedRulesBit != 0 {
+			quorum--
+		} else if known.Report != (report{}) {
+			return false
+		}
+	}
+	return quorum <= 0
 }
 
 func (newer *report) isAfter(older *report) bool {

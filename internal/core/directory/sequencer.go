@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"errors"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/codec"
@@ -31,6 +32,8 @@ type sequencer struct {
 	arrivals []*message.Message
 	imported pendingImport
 	operator keys.OperatorPublic
+	// isTokenBound is Config.IsTokenBound.
+	isTokenBound func(message.Token, message.ID) bool
 	// registry is the version that the next checkpoint records.
 	registry chain.RegistryVersion
 }
@@ -49,7 +52,7 @@ func (seq *sequencer) applyEntry(data []byte) (*chain.Checkpoint, []*message.Mes
 	case data[0] == entryImport:
 		seq.applyImport(data[1:])
 	case data[0] == entryBodies && !seq.state.header.Import.IsOpen:
-		seq.arrivals = append(seq.arrivals, parseBodies(seq.network, data[1:], seq.getArrivalLimit()-len(seq.arrivals))...)
+		seq.arrivals = append(seq.arrivals, seq.parseBodies(data[1:], seq.getArrivalLimit()-len(seq.arrivals))...)
 	case data[0] == entrySeal:
 		reader := codec.NewReader(data[1:])
 		if reports := codec.ReadList[signedReport](reader); reader.Finish() == nil && len(reports) <= chain.MaxDirectoryCount {
@@ -107,9 +110,28 @@ func (seq *sequencer) judgeArrivals(next *state) (*verdictBuilder, error) {
 	return verdicts, verdicts.judgeAll(next.orphans, seq.arrivals)
 }
 
+// startReads starts the lookups of all arrivals, so that the next attempts do not await them one by one.
+func (seq *sequencer) startReads() {
+	span := getIndexSpan(&seq.state.header)
+	for _, kept := range seq.state.orphans {
+		_, _, _ = seq.index.findPosition(kept.body.ID(), span)
+	}
+	for _, body := range seq.arrivals {
+		if _, _, _ = seq.index.findPosition(body.ID(), span); !body.HasPredecessor() {
+			continue
+		}
+		if predecessor, isListed, _ := seq.index.findPosition(body.PredecessorID(), span); isListed {
+			_, _ = seq.index.hasSuccessor(predecessor, span)
+		}
+	}
+}
+
 func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*message.Message, error) {
 	header := &next.header
 	verdicts, err := seq.judgeArrivals(next)
+	if errors.Is(err, ErrReadPending) {
+		seq.startReads()
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -127,6 +149,9 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 		added.Size, added.BarHour = added.Size+uint64(len(body.Bytes()))+listingOverhead, max(added.BarHour, body.Hour()+1)
 	}
 	next.unreplicated, next.orphans = append(next.unreplicated, added), verdicts.orphans
+	if next.hasRevisedRules(seq.epoch.GetTerm().GetQuorum()) {
+		next.postponeAges(seq.state.unreplicated)
+	}
 	next.advanceFloor()
 	arrivalCount := next.flood.CountArrivals(next.getPooledEnd(), header.TokenMode) + len(verdicts.rejections)
 	if seq.state.header.Import.IsOpen { // The import is no load, and none of its messages expires meanwhile.
@@ -146,12 +171,28 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 }
 
 // parseBodies returns the valid messages among the first maxCount of a sequence of byte lists. They refer to encoded.
-func parseBodies(network keys.NetworkID, encoded []byte, maxCount int) (bodies []*message.Message) {
+func (seq *sequencer) parseBodies(encoded []byte, maxCount int) []*message.Message {
+	bodies := selectSigned(parseUnverified(seq.network, encoded, maxCount))
+	for index, body := range bodies {
+		// A verdict spends its token in every pool, so only the token's holder may attach it. The issuer's
+		// signature is not verified, because the token key is no function of the log.
+		if body.HasToken() && !seq.isTokenBound(body.Token(), body.ID()) {
+			bodies[index] = body.WithoutToken()
+		}
+	}
+	return bodies
+}
+
+func parseUnverified(network keys.NetworkID, encoded []byte, maxCount int) (bodies []*message.Message) {
 	for reader := codec.NewReader(encoded); reader.HasMore() && maxCount > 0; maxCount-- {
 		if body, err := message.ParseTrusted(network, reader.ReadBytes()); err == nil {
 			bodies = append(bodies, body)
 		}
 	}
+	return bodies
+}
+
+func selectSigned(bodies []*message.Message) []*message.Message {
 	if message.Verify(bodies...) == nil {
 		return bodies
 	}

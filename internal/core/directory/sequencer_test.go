@@ -15,6 +15,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/lab/fasttoken"
 	"treecast/internal/testutil/messagetest"
 )
 
@@ -23,6 +24,8 @@ type unsyncedStorage struct {
 	Storage
 	readErr error
 }
+
+func (storage *unsyncedStorage) ReadRange(_, _ []byte) ([]Change, error) { return nil, storage.readErr }
 
 func (*unsyncedStorage) Write([]Change)                     {}
 func (storage *unsyncedStorage) Get([]byte) ([]byte, error) { return nil, storage.readErr }
@@ -49,7 +52,7 @@ func newFixture(t testing.TB, directoryCount int) *fixture {
 		t.Fatal(err)
 	}
 	index := &listingIndex{db: &database{storage: &f.storage, overlay: map[string]unsyncedValue{}}}
-	f.sequencer = sequencer{network: operator.Public().NetworkID(), epoch: epoch, index: index, state: newState(epoch)}
+	f.sequencer = sequencer{network: operator.Public().NetworkID(), epoch: epoch, index: index, state: newState(epoch), isTokenBound: fasttoken.Scheme{}.IsBound}
 	f.template = report{Clock: message.Hour(500_000).Start(), Parameters: parameters{HistorySize: 1 << 20, HistoryDuration: time.Hour, LifetimeHours: 24, ThresholdRate: 100}}
 	return f
 }

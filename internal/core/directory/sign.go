@@ -15,6 +15,10 @@ import (
 const (
 	// signatureInterval is the time between two transmissions of a signature whose checkpoint lacks a quorum.
 	signatureInterval = 500 * time.Millisecond
+	// A directory signs one height per minSigningInterval on average, whatever the leader seals, because nodes measure lifetimes
+	// in heights. That exceeds the rate of minSealInterval, and maxSigningCredit covers all drafts that a stall can leave.
+	minSigningInterval = 200 * time.Millisecond
+	maxSigningCredit   = chain.MaxUnreplicatedCount * minSigningInterval
 	// heightWindow is the number of heights for which own hashes and each peer's signatures are kept.
 	heightWindow = 4 * chain.MaxUnreplicatedCount
 )
@@ -54,6 +58,7 @@ type signing struct {
 	unverified [chain.MaxDirectoryCount][heightWindow]heightSignature
 	// matchedHeight is the highest at which this directory's checkpoint is known to be the chain's.
 	matchedHeight chain.Height
+	budget        workBudget
 }
 
 func (g *group) handleSignature(sender int, encoded []byte) {
@@ -124,6 +129,10 @@ func (g *group) collectSignatures(d *draft) {
 		return
 	}
 	if len(d.verified) == 0 {
+		if g.signing.budget.isInDebt(g.now.Local) {
+			return
+		}
+		g.signing.budget.chargeCost(g.now.Local, minSigningInterval, maxSigningCredit)
 		d.verified = append(d.verified, d.Sign(g.network, g.signer, g.key))
 	}
 	term, isSendDue := g.epoch.GetTerm(), g.now.Local >= d.nextSendAt

@@ -149,7 +149,11 @@ func (g *group) handleSnapshotPart(sender int, encoded []byte) {
 
 // restoreSequencer continues from the log's snapshot. certified is nil at the start of the epoch.
 func (g *group) restoreSequencer(restored *state, certified *chain.Checkpoint) {
-	g.sequencer = sequencer{network: g.network, operator: g.Inbox.Roster.Operator(), epoch: g.epoch, index: g.index, state: restored, registry: restored.header.Registry}
+	g.sequencer = sequencer{
+		network: g.network, operator: g.Inbox.Roster.Operator(), isTokenBound: g.IsTokenBound,
+		epoch: g.epoch, index: g.index, state: restored, registry: restored.header.Registry,
+	}
+	g.hasLostEntries = g.hasLostEntries || g.appliedIndex < g.lostEntry.index && g.lostEntry.index <= g.log.snapshotIndex
 	g.appliedIndex, g.committedIndex = g.log.snapshotIndex, g.log.snapshotIndex
 	g.compaction = compaction{snapshotEnd: restored.header.Listed.End}
 	g.transfer, g.isRebuilding = newIndexTransfer(&restored.header), false

@@ -1,12 +1,18 @@
 package directory
 
-import "crypto/ed25519"
+import (
+	"crypto/ed25519"
+	"errors"
+)
+
+// ErrReadPending says that a read of the Storage continues in the background, and a later call gets its result.
+var ErrReadPending = errors.New("the read of the directory's database is in progress")
 
 // Change sets the value of Key, or deletes the key if Value is nil.
 type Change struct{ Key, Value []byte }
 
 // Storage is a directory's database: an ordered key-value store that the driver implements. The
-// signing key is created and lost together with the data, so an erased disk has no identity.
+// signing key is created and lost together with the data, so an erased disk has no identity. No method waits for the disk.
 type Storage interface {
 	// GetKey returns the signing key, or nil while this node has no database. No other method is called until then.
 	GetKey() ed25519.PrivateKey
@@ -17,7 +23,6 @@ type Storage interface {
 	CountSynced() uint64
 	// Get returns nil if key has no value. The caller may retain the result, and must not modify it.
 	Get(key []byte) ([]byte, error)
-	// Scan calls visit for each key from first on, in ascending order, until it returns false.
-	// The arguments are valid only during that call.
-	Scan(first []byte, visit func(key, value []byte) bool) error
+	// ReadRange returns the keys from first to before end, in ascending order, with their values. The same rules apply.
+	ReadRange(first, end []byte) ([]Change, error)
 }

@@ -1,12 +1,13 @@
 package directory
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/codec"
-	"treecast/internal/format/roster"
 )
 
 // requestTimeout is how long a request to a peer may be unanswered. One of each kind is outstanding, which bounds the bytes in flight.
@@ -68,13 +69,40 @@ func (g *group) advanceTransfer() error {
 	return nil
 }
 
-func (directory *Directory) handleIndexRequest(from roster.Index, encoded []byte) {
+// indexRequest is a peer's latest request. span is empty once that is answered.
+type indexRequest struct {
+	span chain.Range
+	// budget pays for the answers, and chunkBudget for the chunks that the peer sends.
+	budget, chunkBudget workBudget
+}
+
+func (directory *Directory) handleIndexRequest(peerIndex int, encoded []byte) {
 	var span chain.Range
-	if !codec.Decode(encoded, &span) || span.IsEmpty() || !directory.index.coversSpan(span) {
-		return
+	if codec.Decode(encoded, &span) {
+		directory.indexRequests[peerIndex].span = span
 	}
-	if chunk, err := directory.index.readLastChunk(span); err == nil {
-		directory.Send(from, codec.AppendList(directory.encodeMessage(kindIndexChunk, chunk.previousHash), chunk.records))
+}
+
+func (directory *Directory) hasIndexRequest() bool {
+	return slices.ContainsFunc(directory.indexRequests, func(request indexRequest) bool { return !request.span.IsEmpty() })
+}
+
+func (directory *Directory) answerIndexRequests() {
+	for peerIndex := range directory.indexRequests {
+		request := &directory.indexRequests[peerIndex]
+		if !directory.index.coversSpan(request.span) {
+			request.span = chain.Range{}
+		}
+		if request.span.IsEmpty() || request.budget.isInDebt(directory.now.Local) {
+			continue
+		}
+		chunk, err := directory.index.readLastChunk(request.span)
+		if request.budget.chargeCost(directory.now.Local, indexChunkCost, 0); errors.Is(err, ErrReadPending) {
+			continue
+		}
+		if request.span = (chain.Range{}); err == nil {
+			directory.Send(directory.peers[peerIndex], codec.AppendList(directory.encodeMessage(kindIndexChunk, chunk.previousHash), chunk.records))
+		}
 	}
 }
 

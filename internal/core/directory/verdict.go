@@ -136,6 +136,9 @@ func (builder *verdictBuilder) findRejectionReason(body *message.Message) (chain
 }
 
 func (builder *verdictBuilder) hasSuccessor(predecessor chain.Position) (bool, error) {
+	if predecessor >= builder.header.Listed.First {
+		return builder.continued[predecessor], nil
+	}
 	isTaken, err := builder.index.hasSuccessor(predecessor, getIndexSpan(builder.header))
 	return isTaken || builder.continued[predecessor], err
 }

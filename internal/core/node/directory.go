@@ -7,6 +7,7 @@ import (
 	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -14,6 +15,9 @@ func (node *Node) createDirectory(config Config, random *rand.Rand) {
 	node.directory = directory.New(directory.Config{
 		Inbox: node.inbox, Storage: config.DirectoryStorage, Random: random, Output: &node.output, GetFloodReport: node.getFloodReport,
 		IsFaultyMonitor: node.availability.IsFaultyMonitor, IsSigningBitmaps: node.availability.IsSigningBitmaps,
+		IsTokenBound: func(spent message.Token, id message.ID) bool {
+			return config.TokenScheme != nil && config.TokenScheme.IsBound(spent, id)
+		},
 		SetPeers: node.gossip.SetDirectoryPeers, Send: node.sendToDirectory, UploadMbitPerSecond: config.UploadMbitPerSecond,
 	})
 }
@@ -44,7 +48,7 @@ func listDirectoryWarnings(status directory.Status) []Warning {
 	case status.Problem != nil:
 		return []Warning{{"directory_stopped", fmt.Sprintf("this node is appointed a directory, but signs no checkpoints: %v", status.Problem)}}
 	case status.WasRolledBack:
-		return []Warning{{"directory_rolled_back", "this directory's database had lost synced data, and has caught up; two such losses at once can fork the chain, so never restore it from a backup or snapshot"}}
+		return []Warning{{"directory_rolled_back", "the leading directory has reported that this one's database had lost synced data, and this one has caught up; unless that leader is corrupt, the disk was rolled back; two such losses at once can fork the chain, so never restore it from a backup or snapshot"}}
 	}
 	return nil
 }

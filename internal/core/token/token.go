@@ -35,6 +35,8 @@ type Scheme interface {
 	StartSigning(key *roster.TokenKey, blinded *wire.TokenBlocks) (poll func() (*wire.TokenBlocks, bool))
 	// Spend binds a token to a message.
 	Spend(unspent Unspent, id message.ID) message.Token
+	// IsBound reports whether the holder of the token's key has attached it to id.
+	IsBound(spent message.Token, id message.ID) bool
 	// Verify reports whether the issuer has signed the token and it is bound to id.
 	Verify(key *roster.TokenKey, spent message.Token, id message.ID) bool
 }

@@ -65,12 +65,15 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict, Held: status.Chain.Held, FollowedSince: status.Chain.FollowedSince,
 		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index, Registry: status.Directory.Registry,
 		IsCutOff: !status.HasMajority, Time: status.Time.Network,
+		ComputedHeight: status.Directory.ComputedHeight, ComputedTime: status.Directory.ComputedTime,
 	}
 	if request.NeedsAbsence && status.HasBitmap {
 		report.Absence = status.Absence
 	}
 	if problem := status.Directory.Problem; problem != nil && !errors.Is(problem, directory.ErrIndexMissing) {
 		report.Failure = problem.Error()
+	} else if err := daemon.store.DirectoryErr(); err != nil {
+		report.Failure = err.Error()
 	}
 	if key := daemon.store.Directory().GetKey(); key != nil {
 		report.Key = chain.DirectoryKey(key.Public().(ed25519.PublicKey))

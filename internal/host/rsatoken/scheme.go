@@ -131,8 +131,13 @@ func (*Scheme) Spend(unspent token.Unspent, id message.ID) (spent message.Token)
 	return spent
 }
 
+// IsBound implements token.Scheme.
+func (*Scheme) IsBound(spent message.Token, id message.ID) bool {
+	return ed25519.Verify(spent.Key[:], id[:], spent.IDSignature[:])
+}
+
 // Verify implements token.Scheme.
-func (*Scheme) Verify(key *roster.TokenKey, spent message.Token, id message.ID) bool {
+func (scheme *Scheme) Verify(key *roster.TokenKey, spent message.Token, id message.ID) bool {
 	verifier, err := blindrsa.NewVerifier(variant, getPublicKey(key))
-	return err == nil && verifier.Verify(spent.Key[:], spent.IssuerSignature[:]) == nil && ed25519.Verify(spent.Key[:], id[:], spent.IDSignature[:])
+	return err == nil && verifier.Verify(spent.Key[:], spent.IssuerSignature[:]) == nil && scheme.IsBound(spent, id)
 }

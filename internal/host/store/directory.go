@@ -13,15 +13,19 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
 
 	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
+	"treecast/internal/host/boltpage"
 )
 
 const databaseName = "directory.db"
+
+var errDatabaseTimeout = fmt.Errorf("the disk has not completed an access to %s for %v", databaseName, commitTimeout)
 
 var (
 	// identityBucket has the seed of the signing key under seedKey, and dataBucket what the core writes.
@@ -104,20 +108,46 @@ func catchDamage(access func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
+			err = describeDamage(fmt.Errorf("%v", cause))
 		}
 	}()
 	return access()
+}
+
+// describeDamage returns nil for nil.
+func describeDamage(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %s: %w", ErrCorrupt, databaseName, err)
+}
+
+// operationTimer shows whether an access to the disk hangs. It is safe for concurrent use.
+type operationTimer struct{ startTime atomic.Pointer[time.Time] }
+
+func (timer *operationTimer) startOperation() (finish func()) {
+	timer.startTime.Store(new(time.Now()))
+	return func() { timer.startTime.Store(nil) }
+}
+
+func (timer *operationTimer) isOverdue() bool {
+	startTime := timer.startTime.Load()
+	return startTime != nil && time.Since(*startTime) > commitTimeout
 }
 
 // directoryDatabase implements directory.Storage. One goroutine commits all waiting batches in one transaction.
 type directoryDatabase struct {
 	logger *slog.Logger
 	// open sets these before key.
-	file        *bbolt.DB
+	file *bbolt.DB
+	// pages is the descriptor of file.
+	pages       *os.File
 	writeSignal signal
 	stopped     chan struct{}
-	writer      sync.WaitGroup
+	goroutines  sync.WaitGroup
+	reader      directoryReader
+
+	commitWrite, valueRead operationTimer
 
 	mutex       sync.Mutex
 	key         ed25519.PrivateKey
@@ -127,14 +157,19 @@ type directoryDatabase struct {
 }
 
 func (database *directoryDatabase) open(path string) error {
-	if _, err := os.Stat(path); err != nil {
+	info, err := os.Stat(path)
+	if err != nil {
 		return err
 	}
 	var seed []byte
-	err := catchDamage(func() (err error) {
-		// FreelistMapType would fragment the file, and sort all free pages at each commit (journal/node-cost.md).
-		database.file, err = bbolt.Open(path, fileMode, &bbolt.Options{Timeout: retryInterval, FreelistType: bbolt.FreelistArrayType})
-		return err
+	err = catchDamage(func() error {
+		if info.Size() == 0 {
+			return describeDamage(errors.New("the file is empty"))
+		}
+		if err := database.checkFreelist(path); err != nil {
+			return err
+		}
+		return database.openFile(path, false)
 	})
 	if err == nil {
 		if seed, err = database.readValue(identityBucket, seedKey); len(seed) != ed25519.SeedSize {
@@ -145,11 +180,34 @@ func (database *directoryDatabase) open(path string) error {
 		return fmt.Errorf("%s: %w; if it is damaged, delete it and have the operator appoint the directories again", path, err)
 	}
 	database.writeSignal, database.stopped = make(signal, 1), make(chan struct{})
-	database.writer.Go(database.runCommits)
+	database.goroutines.Go(database.runCommits)
+	database.startReads()
 	database.mutex.Lock()
 	defer database.mutex.Unlock()
 	database.key = ed25519.NewKeyFromSeed(seed)
 	return nil
+}
+
+func (database *directoryDatabase) openFile(path string, isReadOnly bool) (err error) {
+	database.file, err = bbolt.Open(path, fileMode, &bbolt.Options{
+		// FreelistMapType would fragment the file, and sort all free pages at each commit (journal/node-cost.md).
+		Timeout: retryInterval, FreelistType: bbolt.FreelistArrayType, ReadOnly: isReadOnly,
+		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+			database.pages, err = os.OpenFile(name, flag, mode)
+			return database.pages, err
+		},
+	})
+	return err
+}
+
+// checkFreelist precedes bbolt's own read of that list. The other pages are checked as they are used, because the file grows forever.
+func (database *directoryDatabase) checkFreelist(path string) error {
+	if err := database.openFile(path, true); err != nil {
+		return err
+	}
+	return errors.Join(database.file.View(func(transaction *bbolt.Tx) error {
+		return describeDamage(boltpage.CheckFile(transaction, database.pages, func(_, _ []byte) bool { return false }))
+	}), database.file.Close())
 }
 
 func (database *directoryDatabase) close() error {
@@ -157,7 +215,7 @@ func (database *directoryDatabase) close() error {
 		return nil
 	}
 	close(database.stopped)
-	database.writer.Wait()
+	database.goroutines.Wait()
 	return errors.Join(database.commit(), database.file.Close())
 }
 
@@ -168,19 +226,26 @@ func (database *directoryDatabase) GetKey() ed25519.PrivateKey {
 }
 
 func (database *directoryDatabase) Write(batch []directory.Change) {
+	database.reader.uncounted = append(database.reader.uncounted, batch)
 	database.mutex.Lock()
 	defer database.mutex.Unlock()
 	database.unsynced = append(database.unsynced, batch)
 	database.writeSignal.send()
 }
 
-func (database *directoryDatabase) CountSynced() uint64 {
+func (database *directoryDatabase) getSyncedCount() uint64 {
 	database.mutex.Lock()
 	defer database.mutex.Unlock()
 	return database.syncedCount
 }
 
+// DirectoryErr returns the failure that currently keeps the directory's database from being used, or nil.
+func (store *Store) DirectoryErr() error { return store.database.getWriteError() }
+
 func (database *directoryDatabase) getWriteError() error {
+	if database.commitWrite.isOverdue() || database.valueRead.isOverdue() {
+		return errDatabaseTimeout
+	}
 	database.mutex.Lock()
 	defer database.mutex.Unlock()
 	return database.writeErr
@@ -209,9 +274,10 @@ func (database *directoryDatabase) commit() error {
 	if len(batches) == 0 {
 		return nil
 	}
+	defer database.commitWrite.startOperation()()
 	err := catchDamage(func() error {
 		return database.file.Update(func(transaction *bbolt.Tx) error {
-			return applyChanges(transaction.Bucket(dataBucket), slices.Concat(batches...))
+			return database.applyChanges(transaction, slices.Concat(batches...))
 		})
 	})
 	if err != nil {
@@ -229,8 +295,17 @@ func (database *directoryDatabase) commit() error {
 }
 
 // applyChanges sorts changes, because bbolt splits pages only when it commits, and so takes quadratic time for random keys.
-func applyChanges(bucket *bbolt.Bucket, changes []directory.Change) (err error) {
+func (database *directoryDatabase) applyChanges(transaction *bbolt.Tx, changes []directory.Change) error {
 	slices.SortStableFunc(changes, func(a, b directory.Change) int { return bytes.Compare(a.Key, b.Key) })
+	// A commit also frees the siblings into which it merges a page.
+	err := database.checkPages(transaction, 1, func(first, end []byte) bool {
+		index, _ := slices.BinarySearchFunc(changes, first, func(change directory.Change, key []byte) int { return bytes.Compare(change.Key, key) })
+		return index < len(changes) && (end == nil || bytes.Compare(changes[index].Key, end) < 0)
+	})
+	if err != nil {
+		return err
+	}
+	bucket := transaction.Bucket(dataBucket)
 	for _, change := range changes {
 		if change.Value == nil {
 			err = bucket.Delete(change.Key)
@@ -242,34 +317,4 @@ func applyChanges(bucket *bbolt.Bucket, changes []directory.Change) (err error) 
 		}
 	}
 	return nil
-}
-
-func (database *directoryDatabase) viewBucket(name []byte, view func(*bbolt.Bucket) error) error {
-	return catchDamage(func() error {
-		return database.file.View(func(transaction *bbolt.Tx) error { return view(transaction.Bucket(name)) })
-	})
-}
-
-func (database *directoryDatabase) readValue(bucketName, key []byte) (value []byte, err error) {
-	err = database.viewBucket(bucketName, func(bucket *bbolt.Bucket) (err error) {
-		value, err = openValue(key, bytes.Clone(bucket.Get(key)))
-		return err
-	})
-	return value, err
-}
-
-func (database *directoryDatabase) Get(key []byte) ([]byte, error) {
-	return database.readValue(dataBucket, key)
-}
-
-func (database *directoryDatabase) Scan(first []byte, visit func(key, value []byte) bool) error {
-	return database.viewBucket(dataBucket, func(bucket *bbolt.Bucket) error {
-		iterator := bucket.Cursor()
-		for key, sealed := iterator.Seek(first); key != nil; key, sealed = iterator.Next() {
-			if value, err := openValue(key, sealed); err != nil || !visit(key, value) {
-				return err
-			}
-		}
-		return nil
-	})
 }

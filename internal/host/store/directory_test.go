@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,14 @@ import (
 
 	"treecast/internal/core/directory"
 )
+
+func awaitDatabaseRead[Value any](read func() (Value, error)) (Value, error) {
+	for ; ; time.Sleep(time.Millisecond) {
+		if value, err := read(); !errors.Is(err, directory.ErrReadPending) {
+			return value, err
+		}
+	}
+}
 
 func TestDirectoryDatabaseKeepsItsKeyAndItsBatchesInOrder(t *testing.T) {
 	dataDirectory := t.TempDir()
@@ -23,7 +32,7 @@ func TestDirectoryDatabaseKeepsItsKeyAndItsBatchesInOrder(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	for name, isPresent := range map[string]bool{"a": true, "b": false, "c": true} {
-		value, err := storage.Get([]byte(name))
+		value, err := awaitDatabaseRead(func() ([]byte, error) { return storage.Get([]byte(name)) })
 		requireNoError(t, err)
 		requireEqual(t, "presence of "+name, value != nil, isPresent)
 	}
@@ -35,10 +44,11 @@ func TestDirectoryDatabaseKeepsItsKeyAndItsBatchesInOrder(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "key after a restart", sameKey, key)
 	scanned := ""
-	requireNoError(t, store.Directory().Scan(nil, func(key, value []byte) bool {
-		scanned += string(key) + "=" + string(value) + ";"
-		return true
-	}))
+	stored, err := awaitDatabaseRead(func() ([]directory.Change, error) { return store.Directory().ReadRange(nil, []byte("z")) })
+	requireNoError(t, err)
+	for _, change := range stored {
+		scanned += string(change.Key) + "=" + string(change.Value) + ";"
+	}
 	requireEqual(t, "content", scanned, "a=;c=last value;")
 	requireNoError(t, store.Close())
 
@@ -47,7 +57,7 @@ func TestDirectoryDatabaseKeepsItsKeyAndItsBatchesInOrder(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("last value"), []byte("lost value")), fileMode))
 	store = openStore(t, dataDirectory, Options{})
-	_, err = store.Directory().Get([]byte("c"))
+	_, err = awaitDatabaseRead(func() ([]byte, error) { return store.Directory().Get([]byte("c")) })
 	requireError(t, err, ErrCorrupt)
 	requireNoError(t, store.Close())
 

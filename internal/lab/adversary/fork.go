@@ -99,16 +99,15 @@ func (behavior *forker) runTwin(now clock.Instant) {
 func (behavior *forker) startTwin(now clock.Instant) bool {
 	config := behavior.directory.Node
 	behavior.storage = memorylog.NewDirectoryStorage(config.DirectoryStorage.GetKey())
-	if config.DirectoryStorage.Scan(nil, func(key, value []byte) bool {
-		behavior.storage.Write([]directory.Change{{Key: bytes.Clone(key), Value: bytes.Clone(value)}})
-		return true
-	}) != nil {
+	stored, err := config.DirectoryStorage.ReadRange(nil, []byte{0xff})
+	if err != nil {
 		return false
 	}
+	behavior.storage.Write(stored)
 	behavior.storage.Sync()
 	behavior.twin = directory.New(directory.Config{
 		Inbox:   inbox.New(inbox.Config{Roster: config.Roster, Self: config.Self, Log: memorylog.New(0), Counters: &counter.Set{}}),
-		Storage: behavior.storage, Random: behavior.directory.Random, Output: &wire.Output{},
+		Storage: behavior.storage, Random: behavior.directory.Random, Output: &wire.Output{}, IsTokenBound: config.TokenScheme.IsBound,
 		GetFloodReport: func() wire.FloodReport { return 0 }, SetPeers: func([]roster.Index) {}, Send: behavior.sendFromTwin,
 	})
 	behavior.twin.Inbox.HandleEpoch(now, behavior.directory.GetStatus(now.Local).Chain.Epoch)

@@ -60,6 +60,11 @@ func (Scheme) Spend(unspent token.Unspent, id message.ID) message.Token {
 	return spent
 }
 
+// IsBound implements token.Scheme.
+func (Scheme) IsBound(spent message.Token, id message.ID) bool {
+	return message.ID(spent.IDSignature[:]) == id
+}
+
 // Verify implements token.Scheme.
 func (scheme Scheme) Verify(key *roster.TokenKey, spent message.Token, id message.ID) bool {
 	return spent == scheme.Spend(token.Unspent{Seed: spent.Key, IssuerSignature: key.Modulus[:signatureSize]}, id)

@@ -86,7 +86,19 @@ func (storage *DirectoryStorage) Get(key []byte) ([]byte, error) {
 	return found.Value, nil
 }
 
-// Scan implements directory.Storage.
+// ReadRange implements directory.Storage.
+func (storage *DirectoryStorage) ReadRange(first, end []byte) (stored []directory.Change, err error) {
+	err = storage.Scan(first, func(key, value []byte) bool {
+		isInRange := bytes.Compare(key, end) < 0
+		if isInRange {
+			stored = append(stored, directory.Change{Key: key, Value: value})
+		}
+		return isInRange
+	})
+	return stored, err
+}
+
+// Scan calls visit for each key from first on, in ascending order, until it returns false.
 func (storage *DirectoryStorage) Scan(first []byte, visit func(key, value []byte) bool) error {
 	if storage.readFault != nil && storage.readFault() {
 		return ErrInjected

@@ -1,4 +1,5 @@
-package operator
+// Package boltpage checks the pages of a bbolt file before bbolt reads or frees them.
+package boltpage
 
 import (
 	"encoding/binary"
@@ -6,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"sync"
 
 	"go.etcd.io/bbolt"
 )
@@ -29,6 +32,9 @@ const (
 
 const bufferedLevelCount = 10
 
+// bufferPool spares each lookup the allocation of pageChecker.buffers.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 var (
 	pageByteOrder  = binary.NativeEndian
 	errInvalidPage = errors.New("a page has an invalid type or size")
@@ -40,16 +46,41 @@ var (
 type pageChecker struct {
 	file      io.ReaderAt
 	pageSize  int64
-	isVisited []bool
+	pageCount uint64
+	// visited has a bit for each page, indexed by the ID divided by 64.
+	visited map[uint64]uint64
+	// isSelected is nil for all pages.
+	isSelected   Selector
+	siblingCount int
 	// buffers has a page for each of the next levels of the tree.
 	buffers []byte
 }
 
-// checkPages returns an error unless the pages of transaction form a tree within file,
-// and the free list names none of them.
-func checkPages(transaction *bbolt.Tx, file io.ReaderAt) error {
+// Selector reports whether any key from first to before end is of interest. A nil end follows all keys.
+type Selector func(first, end []byte) bool
+
+func newPageChecker(transaction *bbolt.Tx, file io.ReaderAt) pageChecker {
 	pageSize := int64(transaction.DB().Info().PageSize)
-	checker := pageChecker{file, pageSize, make([]bool, transaction.Size()/pageSize), make([]byte, bufferedLevelCount*pageSize)}
+	return pageChecker{file: file, pageSize: pageSize, pageCount: uint64(transaction.Size() / pageSize), visited: map[uint64]uint64{}}
+}
+
+// CheckSelected returns an error unless the pages on the paths to the selected keys of each bucket, and siblingCount
+// siblings on both sides of each, form a tree within file. Its cost does not grow with the file. A bucket may be empty.
+func CheckSelected(transaction *bbolt.Tx, file io.ReaderAt, siblingCount int, isSelected Selector) error {
+	checker, buffers := newPageChecker(transaction, file), bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffers)
+	size := int(bufferedLevelCount * checker.pageSize)
+	*buffers = slices.Grow((*buffers)[:0], size)[:size]
+	checker.buffers, checker.isSelected, checker.siblingCount = *buffers, isSelected, siblingCount
+	return checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage()), nil, nil)
+}
+
+// CheckFile returns an error unless the selected pages of transaction form a tree within file, and the free list
+// names none of them. If isSelected is nil, it checks all pages, and no bucket may be empty.
+func CheckFile(transaction *bbolt.Tx, file io.ReaderAt, isSelected Selector) error {
+	checker := newPageChecker(transaction, file)
+	pageSize := checker.pageSize
+	checker.buffers, checker.isSelected = make([]byte, bufferedLevelCount*pageSize), isSelected
 	committedID := int64(transaction.ID())
 	if transaction.Writable() {
 		committedID--
@@ -62,7 +93,7 @@ func checkPages(transaction *bbolt.Tx, file io.ReaderAt) error {
 	if err != nil {
 		return err
 	}
-	if err := checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage())); err != nil {
+	if err := checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage()), nil, nil); err != nil {
 		return err
 	}
 	return checker.checkFreelist(freelist)
@@ -87,10 +118,10 @@ func (checker pageChecker) checkFreelist(page []byte) error {
 }
 
 func (checker pageChecker) markVisited(id uint64) error {
-	if id < metaPageCount || id >= uint64(len(checker.isVisited)) || checker.isVisited[id] {
+	if id < metaPageCount || id >= checker.pageCount || checker.visited[id/64]>>(id%64)&1 != 0 {
 		return fmt.Errorf("page %d is out of range or used twice", id)
 	}
-	checker.isVisited[id] = true
+	checker.visited[id/64] |= 1 << (id % 64)
 	return nil
 }
 
@@ -121,16 +152,16 @@ func (checker *pageChecker) readPage(id uint64) ([]byte, error) {
 	return page, err
 }
 
-// checkTree has a copy of checker, so its return frees the buffer of the page.
-func (checker pageChecker) checkTree(id uint64) error {
+// checkTree has a copy of checker, so its return frees the buffer of the page. That has the keys from first to before end.
+func (checker pageChecker) checkTree(id uint64, first, end []byte) error {
 	page, err := checker.readPage(id)
 	if err != nil {
 		return err
 	}
-	return checker.checkElements(page)
+	return checker.checkElements(page, first, end)
 }
 
-func (checker pageChecker) checkElements(page []byte) error {
+func (checker pageChecker) checkElements(page, first, end []byte) error {
 	if len(page) < pageHeaderSize {
 		return errInvalidPage
 	}
@@ -138,28 +169,53 @@ func (checker pageChecker) checkElements(page []byte) error {
 	if flags != branchPageFlag && flags != leafPageFlag || pageHeaderSize+count*elementSize > len(page) {
 		return errInvalidPage
 	}
-	checkElement, keyOffsetStart := checker.checkLeafElement, pageHeaderSize+4
+	keyOffsetStart := pageHeaderSize + 4
 	if flags == branchPageFlag {
-		checkElement, keyOffsetStart = checker.checkBranchElement, pageHeaderSize
+		keyOffsetStart = pageHeaderSize
+	} else if count == 0 && checker.isSelected != nil && len(page) == pageHeaderSize {
+		return nil // An empty bucket is inline.
 	}
-	// The first key follows the last element, so its offset confirms count. No bucket of a registry is empty.
+	// The first key follows the last element, so its offset confirms count.
 	if count == 0 || readSize(page[keyOffsetStart:]) != uint64(count*elementSize) {
 		return errInvalidPage
 	}
+	if flags == branchPageFlag {
+		return checker.checkBranch(page, count, first, end)
+	}
 	for index := range count {
-		if err := checkElement(page[pageHeaderSize+index*elementSize:]); err != nil {
+		if err := checker.checkLeafElement(page[pageHeaderSize+index*elementSize:]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkBranchElement takes the rest of a page, from the key's offset and size and the child's ID on.
-func (checker pageChecker) checkBranchElement(rest []byte) error {
-	if readSize(rest)+readSize(rest[4:]) > uint64(len(rest)) {
-		return errInvalidPage
+// checkBranch takes a page whose count elements each have a key's offset and size, and a child's ID.
+func (checker pageChecker) checkBranch(page []byte, count int, first, end []byte) error {
+	for index := range count {
+		if rest := page[pageHeaderSize+index*elementSize:]; readSize(rest)+readSize(rest[4:]) > uint64(len(rest)) {
+			return errInvalidPage
+		}
 	}
-	return checker.checkTree(pageByteOrder.Uint64(rest[8:]))
+	getBound := func(index int) []byte {
+		switch {
+		case index <= 0:
+			return first
+		case index >= count:
+			return end
+		}
+		rest := page[pageHeaderSize+index*elementSize:]
+		return rest[readSize(rest):][:readSize(rest[4:])]
+	}
+	for index := range count {
+		if checker.isSelected != nil && !checker.isSelected(getBound(index-checker.siblingCount), getBound(index+1+checker.siblingCount)) {
+			continue
+		}
+		if err := checker.checkTree(pageByteOrder.Uint64(page[pageHeaderSize+index*elementSize+8:]), getBound(index), getBound(index+1)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkLeafElement takes the rest of a page, from the flags, the key's offset and size and the value's size on.
@@ -174,9 +230,9 @@ func (checker pageChecker) checkLeafElement(rest []byte) error {
 		return nil
 	}
 	if root := pageByteOrder.Uint64(rest[start:]); root != 0 {
-		return checker.checkTree(root)
+		return checker.checkTree(root, nil, nil)
 	}
-	return checker.checkElements(rest[start+bucketHeaderSize : end])
+	return checker.checkElements(rest[start+bucketHeaderSize:end], nil, nil)
 }
 
 func readSize(field []byte) uint64 { return uint64(pageByteOrder.Uint32(field)) }
