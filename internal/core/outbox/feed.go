@@ -18,9 +18,9 @@ func (outbox *Outbox) TakeReleases(now clock.Instant) (released []*message.Messa
 		return nil
 	}
 	outbox.releasedRound = round
-	outbox.feedLimiter.advanceRound(outbox.conditions, roster.ToDuration(outbox.Roster.Parameters.RoundMs))
+	outbox.feedLimiter.advanceRound(outbox.conditions, &outbox.Roster.Parameters)
 	for _, due := range outbox.entries {
-		if due.IsPublic && outbox.isSendable(due) && !outbox.conditions.areTokensRequired() {
+		if due.IsPublic && outbox.isSendable(due) && !outbox.conditions.areTokensRequired() && outbox.feedLimiter.admitRelease() {
 			outbox.startBurst(due, 0)
 			outbox.scheduleDecision(due, now.Local)
 			outbox.markSent(now.Local, due)

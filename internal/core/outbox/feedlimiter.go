@@ -3,6 +3,8 @@ package outbox
 import (
 	"math"
 	"time"
+
+	"treecast/internal/format/roster"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	initialFeedRate = 20.0
 	minFeedRate     = 0.5
 	maxFeedRate     = 128.0
+	// After a first pause, the feeds of expectedFeedCount nodes together stay within the threshold. Each further pause halves their rates.
+	expectedFeedCount = 16
 	// feedBurstSeconds lets a client reach the rate although it waits for busyRetryDelay.
 	feedBurstSeconds = 3
 	// The rate follows ThresholdLoad toward feedTargetLoad, slowly enough for a feedback lag of 4 s not to overshoot.
@@ -22,26 +26,29 @@ const (
 	feedLimitTimeout = 15 * time.Minute
 )
 
-// feedLimiter is a token bucket for public submissions after rate-limit tokens were required.
+// feedLimiter is a token bucket for public messages after rate-limit tokens were required. The stored ones come first.
 // Otherwise the backlog of the feeds' pause would cause the next one.
 type feedLimiter struct {
 	// rate is 0 while there is no limit.
 	rate, credit float64
-	isPaused     bool
-	sincePause   time.Duration
+	// paidCount releases have taken their credit at their submission.
+	paidCount  int
+	isPaused   bool
+	sincePause time.Duration
 	// growthEnd is the value of sincePause up to which the rate may grow.
 	growthEnd time.Duration
 }
 
-func (limiter *feedLimiter) advanceRound(conditions Conditions, round time.Duration) {
+func (limiter *feedLimiter) advanceRound(conditions Conditions, parameters *roster.Parameters) {
+	round, thresholdRate := roster.ToDuration(parameters.RoundMs), float64(parameters.MaxBroadcastRate)*float64(parameters.TokenThresholdPercent)/100
 	switch {
 	case conditions.areTokensRequired():
 		if limiter.rate == 0 {
-			limiter.rate = initialFeedRate
+			limiter.rate = min(max(thresholdRate/expectedFeedCount, minFeedRate), initialFeedRate)
 		} else if !limiter.isPaused {
 			limiter.rate = min(max(limiter.rate/2, minFeedRate), initialFeedRate)
 		}
-		limiter.credit, limiter.sincePause, limiter.growthEnd = limiter.rate, 0, 0
+		limiter.credit, limiter.paidCount, limiter.sincePause, limiter.growthEnd = limiter.rate, 0, 0, 0
 	case limiter.rate >= maxFeedRate || limiter.sincePause >= feedLimitTimeout:
 		*limiter = feedLimiter{}
 	case limiter.rate > 0:
@@ -56,6 +63,23 @@ func (limiter *feedLimiter) advanceRound(conditions Conditions, round time.Durat
 
 // admitSubmission reports whether the rate allows another submission, and counts it.
 func (limiter *feedLimiter) admitSubmission() bool {
+	isAdmitted := limiter.takeCredit()
+	if isAdmitted && limiter.rate > 0 {
+		limiter.paidCount++
+	}
+	return isAdmitted
+}
+
+// admitRelease is admitSubmission for a stored message.
+func (limiter *feedLimiter) admitRelease() bool {
+	if limiter.paidCount == 0 {
+		return limiter.takeCredit()
+	}
+	limiter.paidCount--
+	return true
+}
+
+func (limiter *feedLimiter) takeCredit() bool {
 	if limiter.rate > 0 && limiter.credit < 1 {
 		limiter.growthEnd = limiter.sincePause + feedGrowthDuration
 		return false
