@@ -28,6 +28,8 @@ const (
 	// An interval of over outageDuration between two checkpoints earns credit at the threshold rate, up to
 	// maxCreditCount, so that the pools' backlog is no flood. Credit lapses after creditLifetime without use.
 	outageDuration = 3 * time.Second
+	// So does a replicated time that is over stallDuration behind, which exceeds the lag of an idle chain.
+	stallDuration  = 8 * time.Second
 	maxCreditCount = 1 << 18
 	creditLifetime = time.Minute
 )
@@ -58,6 +60,24 @@ func (meter *FloodMeter) CountArrivals(pooledEnd chain.Position, mode chain.Toke
 		meter.CountedEnd = pooledEnd
 	}
 	return int(min(count, maxCreditCount))
+}
+
+// CreditStall precedes Update, and takes the lags of the replicated time in its checkpoint and the previous one. Directories
+// in a minority keep signing, and see the messages of the whole partition only at its end.
+func (meter *FloodMeter) CreditStall(now clock.Network, lag, previousLag time.Duration, arrivalCount, thresholdRate int) {
+	elapsed := now.Sub(meter.UpdatedAt)
+	if lag <= stallDuration || elapsed > outageDuration {
+		return
+	}
+	if previousLag <= stallDuration {
+		elapsed = stallDuration
+	}
+	if now > meter.CreditUntil {
+		meter.CreditMilliCount = 0
+	}
+	if unused := int64(thresholdRate)*elapsed.Milliseconds() - 1000*int64(arrivalCount); unused > 0 {
+		meter.CreditMilliCount, meter.CreditUntil = min(meter.CreditMilliCount+unused, 1000*maxCreditCount), now.Add(creditLifetime)
+	}
 }
 
 // Update accounts for one checkpoint and returns its mode. thresholdRate is in messages per second, and 0

@@ -71,3 +71,22 @@ func TestSaturationOfMostRelaysStartsTokenMode(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogOfAMinorityPartitionIsNoFlood(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		duration        time.Duration
+		rate            int
+		isFloodExpected bool
+	}{{10 * time.Second, 40, false}, {50 * time.Second, 40, false}, {80 * time.Second, 40, false}, {50 * time.Second, 60, true}} {
+		c := newTokenCluster(t, options{})
+		c.runLargeTips(40, 5*time.Second, 0)
+		c.confirmingShare = 0.2
+		c.runFor(test.duration)
+		c.confirmingShare = 0.7
+		c.broadcastTips(test.rate * int(test.duration.Seconds()))
+		if mode := c.runLargeTips(40, 10*time.Second, 0); (mode != chain.TokensOff) != test.isFloodExpected {
+			t.Errorf("after %v at %d tips a second, the token mode is %d", test.duration, test.rate, mode)
+		}
+	}
+}

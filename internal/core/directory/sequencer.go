@@ -149,7 +149,8 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 		added.Size, added.BarHour = added.Size+uint64(len(body.Bytes()))+listingOverhead, max(added.BarHour, body.Hour()+1)
 	}
 	next.unreplicated, next.orphans = append(next.unreplicated, added), verdicts.orphans
-	if next.hasRevisedRules(seq.epoch.GetTerm().GetQuorum()) {
+	hasRevisedRules := next.hasRevisedRules(seq.epoch.GetTerm().GetQuorum())
+	if hasRevisedRules {
 		next.postponeAges(seq.state.unreplicated)
 	}
 	next.advanceFloor()
@@ -162,6 +163,9 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	next.updateLiveness(seq.epoch.GetTerm().Directories)
 	if next.flood.UpdatedAt == 0 {
 		next.flood.UpdatedAt = cmp.Or(seq.epoch.Base.Time, header.Time) // The time before a network's start is no outage, and earns no credit.
+	}
+	if previous := &seq.state.header; hasRevisedRules && header.ReplicatedTime > 0 {
+		next.flood.CreditStall(next.steady.Now, header.Time.Sub(header.ReplicatedTime), previous.Time.Sub(previous.ReplicatedTime), arrivalCount, int(next.parameters.ThresholdRate))
 	}
 	header.TokenMode = next.flood.Update(next.steady.Now, arrivalCount, int(next.parameters.ThresholdRate), next.isSaturated())
 	header.StateHash, header.Registry = next.computeHash(), seq.registry
