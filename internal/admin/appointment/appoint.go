@@ -24,6 +24,8 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// indexHolderTimeout outlasts a holder's restart, because a rebuilt index ends channels.
 	indexHolderTimeout = 15 * time.Second
+	// A handover fails if the chain has advanced too far since the survey, or the directory runs an earlier release.
+	maxHandoverAttemptCount = 3
 )
 
 var errIndexUnreachable = errors.New("no holder of the index reaches most relays")
@@ -98,20 +100,45 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 	if err != nil {
 		return nil, err
 	}
-	// The chain may have advanced during the timeouts above, and the epoch voids all after its base.
-	relays := survey.listAnswering(slices.Collect(maps.Keys(survey.errors)))
-	survey.callRelays(ctx, relays, Request{})
-	epoch, err := appointment.signEpoch(ctx, survey, recorded, directories)
-	if err == nil {
-		err = errors.Join(survey.checkMajority(sample), context.Cause(ctx))
+	for attemptCount := 0; ; attemptCount++ {
+		// The chain may have advanced during the timeouts above, and the epoch voids all after its base.
+		relays := survey.listAnswering(slices.Collect(maps.Keys(survey.errors)))
+		survey.callRelays(ctx, relays, Request{})
+		holder, isHandover := survey.findHandoverDirectory()
+		isHandover = isHandover && attemptCount < maxHandoverAttemptCount && !appointment.DiscardsHistory && !appointment.RebuildsIndex
+		epoch, err := appointment.signEpoch(ctx, survey, recorded, directories, isHandover)
+		if err == nil {
+			err = errors.Join(survey.checkMajority(sample), context.Cause(ctx))
+		}
+		if err == nil {
+			err = appointment.Record.write(epoch)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isHandover {
+			survey.callRelays(ctx, []roster.Index{holder}, Request{Handover: epoch.Bytes()})
+		}
+		if !isHandover || survey.Epoch.ID() >= epoch.ID() {
+			return epoch, survey.waitUntilSigning(ctx, relays, epoch)
+		}
+		recorded = epoch
 	}
-	if err == nil {
-		err = appointment.Record.write(epoch)
+}
+
+// findHandoverDirectory returns the only directory of the survey's epoch, if that is live.
+// Its key alone can sign a loss, so the next epoch should state that there is none.
+func (survey *Survey) findHandoverDirectory() (member roster.Index, exists bool) {
+	statuses := survey.ListDirectories()
+	if len(statuses) != 1 || survey.HasConflict {
+		return 0, false
 	}
-	if err != nil {
-		return nil, err
-	}
-	return epoch, survey.waitUntilSigning(ctx, relays, epoch)
+	return statuses[0].Member, statuses[0].State == StateLive
+}
+
+// CanHandOver reports whether a directory that has signed head last, in the epoch present, may adopt the handover next.
+func CanHandOver(present, next *chain.Epoch, head *chain.Header) bool {
+	return next.Number() > 1 && next.Terms[next.Number()-2].ID == present.ID() && head.ReplicatedEnd <= next.Base.Listed.End
 }
 
 func (survey *Survey) checkMajority(sample []roster.Index) error {
@@ -161,7 +188,7 @@ func (appointment Appointment) collectKeys(ctx context.Context, survey *Survey, 
 	return term.Directories, nil
 }
 
-func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, recorded *chain.Epoch, directories []chain.Directory) (*chain.Epoch, error) {
+func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, recorded *chain.Epoch, directories []chain.Directory, isHandover bool) (*chain.Epoch, error) {
 	base, err := survey.findBase(ctx)
 	if err != nil {
 		return nil, err
@@ -183,7 +210,11 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base, false)) {
 		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
-	return chain.SignEpoch(appointment.Operator, newEpochID(now, max(survey.Epoch.ID(), recorded.ID())), survey.Epoch, base, source, directories)
+	sign := chain.SignEpoch
+	if isHandover {
+		sign = chain.SignHandover
+	}
+	return sign(appointment.Operator, newEpochID(now, max(survey.Epoch.ID(), recorded.ID())), survey.Epoch, base, source, directories)
 }
 
 // newEpochID returns an ID above highest. It differs between two hosts even if network time has stepped back since highest.

@@ -40,6 +40,8 @@ type fakeRelay struct {
 	checkpoints []*chain.Checkpoint
 	// clockOffset is its network time minus the operator's clock.
 	clockOffset time.Duration
+	// prepareHandover runs before the relay checks a handover. If it is nil, the relay knows no handovers.
+	prepareHandover func()
 }
 
 func getDirectoryKey(member roster.Index) (ed25519.PrivateKey, chain.DirectoryKey) {
@@ -101,6 +103,13 @@ func (network *fakeNetwork) answerRequest(member roster.Index, request Request) 
 	relay := &network.relays[member]
 	if request.NeedsKey {
 		_, relay.report.Key = getDirectoryKey(member)
+	}
+	if request.Handover != nil && relay.prepareHandover != nil {
+		relay.prepareHandover()
+		next, err := chain.ParseEpoch(request.Handover, network.Operator.Public())
+		if err == nil && CanHandOver(relay.epoch, next, &relay.checkpoints[len(relay.checkpoints)-1].Header) {
+			request.Epoch = request.Handover
+		}
 	}
 	if request.Epoch != nil {
 		if relay.epoch, err = chain.ParseEpoch(request.Epoch, network.Operator.Public()); err != nil {

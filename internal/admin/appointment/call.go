@@ -35,6 +35,8 @@ type Request struct {
 	NeedsKey bool `json:"needs_key,omitempty"`
 	// Epoch is an encoded epoch for the relay to adopt.
 	Epoch []byte `json:"epoch,omitempty"`
+	// Handover is an encoded result of chain.SignHandover, which the relay adopts only if CanHandOver holds.
+	Handover []byte `json:"handover,omitempty"`
 	// Position, if not nil, selects the checkpoint that lists it in place of the newest.
 	Position *chain.Position `json:"position,omitempty"`
 	// RegistryChange, if not nil, is for a directory to propose.

@@ -49,6 +49,25 @@ type Fork struct {
 	Time clock.Network
 }
 
+// The Start.Time of a handover ends in the bits of handoverMark. That time is only a lower bound, so it can carry
+// a flag at a cost of about a millisecond, and nodes of every release can parse such an epoch.
+const (
+	handoverMask = 1<<20 - 1
+	handoverMark = 0xc105d
+)
+
+func newFork(base *Header, isHandover bool) Fork {
+	fork := Fork{base.Listed.End, base.ReplicatedTime}
+	if isHandover {
+		fork.Time = max(fork.Time-handoverMark, 0)&^handoverMask | handoverMark
+	} else if fork.isHandover() {
+		fork.Time--
+	}
+	return fork
+}
+
+func (fork Fork) isHandover() bool { return fork.Time&handoverMask == handoverMark }
+
 // findFork returns the earliest Start of terms.
 func findFork(terms []Term) Fork {
 	fork := Fork{MaxPosition, math.MaxInt64}
@@ -97,6 +116,16 @@ type Epoch struct {
 // SignEpoch returns the epoch after previous. For the first, previous is nil and base lists nothing.
 // Its ID is the lowest from minID on that exceeds that of previous.
 func SignEpoch(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
+	return signEpoch(operator, minID, previous, base, source, directories, false)
+}
+
+// SignHandover is SignEpoch for an epoch that states that previous has declared nothing replicated after base. The caller
+// must give it to the only directory of previous before any other node, and must discard it unless that one adopts it.
+func SignHandover(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
+	return signEpoch(operator, minID, previous, base, source, directories, true)
+}
+
+func signEpoch(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory, isHandover bool) (*Epoch, error) {
 	previous = cmp.Or(previous, &Epoch{})
 	if base.Floor < previous.Base.Floor {
 		return nil, fmt.Errorf("the base has floor %d, but epoch %d has retired the keys of the positions before %d", base.Floor, previous.Number(), previous.Base.Floor)
@@ -111,7 +140,7 @@ func SignEpoch(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, ba
 		}
 		gap.Until = base.FloorTime
 	}
-	terms := append(slices.Clip(previous.Terms), Term{max(minID, previous.ID()+1), Fork{base.Listed.End, base.ReplicatedTime}, directories})
+	terms := append(slices.Clip(previous.Terms), Term{max(minID, previous.ID()+1), newFork(&base, isHandover), directories})
 	encoded := codec.Append(nil, epochMagic, &base, source, gap, uint32(len(terms)))
 	for _, term := range terms {
 		// The last term's directories hold the index. Retired keys must not verify anything else for ever.

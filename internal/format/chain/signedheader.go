@@ -24,10 +24,13 @@ type Branch struct {
 }
 
 // VoidsReplicated reports whether the directories of branch have signed that positions are replicated which the epoch
-// voids. Their keys retire as in SignEpoch.
+// voids. Their keys retire as in SignEpoch, and a handover refutes every report of later positions.
 func (epoch *Epoch) VoidsReplicated(network keys.NetworkID, branch *Branch) bool {
 	head := &branch.Head
 	if head.Epoch == 0 || head.Epoch != branch.Epoch.ID() || head.Epoch >= epoch.ID() || int(head.SignatureCount) > len(head.Signatures) {
+		return false
+	}
+	if terms := epoch.ListTermsFrom(head.Epoch); terms[0].ID == head.Epoch && terms[1].Start.isHandover() && head.ReplicatedEnd > terms[1].Start.End {
 		return false
 	}
 	validEnd := epoch.FindFork(branch.Epoch).End

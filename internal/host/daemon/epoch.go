@@ -41,6 +41,16 @@ func (driver *driver) passEpoch(epoch *chain.Epoch) {
 	driver.runEvent(func(now clock.Local) { driver.core.HandleEpoch(now, epoch) })
 }
 
+// passHandover checks and adopts epoch in one event, so that the directory signs nothing between the two.
+func (driver *driver) passHandover(epoch *chain.Epoch) {
+	driver.runEvent(func(now clock.Local) {
+		status := driver.core.GetStatus(now)
+		if head := status.Chain.HeadCheckpoint; status.Directory.IsSigning && head != nil && appointment.CanHandOver(status.Chain.Epoch, epoch, &head.Header) {
+			driver.core.HandleEpoch(now, epoch)
+		}
+	})
+}
+
 func (daemon *daemon) answerOperator(request appointment.Request, operator keys.OperatorPublic) (report appointment.Report, err error) {
 	if request.IsVersionOnly {
 		return appointment.Report{Version: version.Get()}, nil
@@ -56,6 +66,13 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 			return report, err
 		}
 		daemon.driver.passEpoch(epoch)
+	}
+	if request.Handover != nil {
+		epoch, err := chain.ParseEpoch(request.Handover, operator)
+		if err != nil {
+			return report, err
+		}
+		daemon.driver.passHandover(epoch)
 	}
 	if change := request.RegistryChange; change != nil {
 		daemon.driver.runEvent(func(now clock.Local) { daemon.driver.core.HandleRegistryChange(now, change) })
