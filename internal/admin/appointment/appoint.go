@@ -201,13 +201,17 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 		}
 	}
 	source, now := chain.IndexInherited, survey.getNetworkTime()
-	isQuorumLost := survey.isQuorumLost(cmp.Or(survey.Epoch, recorded))
+	isQuorumLost, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded))
+	// Without a quorum, the directories cannot sign a checkpoint again that all relays have lost.
+	if lacksQuorum && (!isQuorumLost || survey.hasHistory(base)) {
+		base = survey.findHeldBase(base, now)
+	}
 	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time) {
 		base = base.WithGap(now) // Later checkpoints may have been lost with all their holders.
 	}
-	if appointment.DiscardsHistory || isQuorumLost && !survey.hasHistory(base) {
+	if appointment.DiscardsHistory || lacksQuorum && !survey.hasHistory(base) {
 		base, source = base.WithoutHistory(now), chain.IndexFromFloor
-	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || !survey.hasIndex(ctx, base, false)) {
+	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || lacksQuorum && survey.findHeldEnd(base) < base.Listed.End || !survey.hasIndex(ctx, base, false)) {
 		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
 	sign := chain.SignEpoch
@@ -245,15 +249,39 @@ func (survey *Survey) findBase(ctx context.Context) (chain.Header, error) {
 	return base, nil
 }
 
-// isQuorumLost reports whether a quorum of the directories of epoch, which may be nil, are silent or have lost their database.
-func (survey *Survey) isQuorumLost(epoch *chain.Epoch) bool {
+// findHeldBase returns base if each of its positions has a holder, and otherwise the newest head of a relay of which that is true, if any.
+// That head has a gap until now if it voids replicated positions.
+func (survey *Survey) findHeldBase(base chain.Header, now clock.Network) chain.Header {
+	heldEnd := survey.findHeldEnd(base)
+	if heldEnd >= base.Listed.End || survey.Epoch == nil || survey.HasConflict {
+		return base
+	}
+	var held *chain.Header
+	for _, report := range survey.reports {
+		if head := survey.verifyCheckpoint(report); head != nil && head.Epoch == base.Epoch && head.Listed.End <= heldEnd && (held == nil || head.Height > held.Height) {
+			held = &head.Header
+		}
+	}
+	switch {
+	case held == nil:
+		return base
+	case held.Listed.End < base.ReplicatedEnd:
+		return held.WithGap(now)
+	}
+	return *held
+}
+
+// assessLoss reports whether a quorum of the directories of epoch, which may be nil, are silent or
+// have lost their database, and whether the others are no quorum.
+func (survey *Survey) assessLoss(epoch *chain.Epoch) (isQuorumLost, lacksQuorum bool) {
 	if epoch == nil {
-		return false
+		return false, false
 	}
 	lost := slices.DeleteFunc(slices.Clone(epoch.GetTerm().Directories), func(directory chain.Directory) bool {
 		return survey.reports[directory.Member].Key == directory.Key
 	})
-	return len(lost) >= epoch.GetTerm().GetQuorum()
+	term := epoch.GetTerm()
+	return len(lost) >= term.GetQuorum(), len(term.Directories)-len(lost) < term.GetQuorum()
 }
 
 // hasHalfFollowedSince reports whether each majority of the relays includes one that would know of a later checkpoint.
@@ -270,13 +298,18 @@ func (survey *Survey) hasHalfFollowedSince(start clock.Network) bool {
 
 // hasHistory reports whether each replicated message above the floor of base has a holder.
 func (survey *Survey) hasHistory(base chain.Header) bool {
+	return survey.findHeldEnd(base) >= base.ReplicatedEnd
+}
+
+// findHeldEnd returns the first position from the floor of base on that has no holder.
+func (survey *Survey) findHeldEnd(base chain.Header) chain.Position {
 	var held chain.RangeSet
 	for _, report := range survey.reports {
 		for _, span := range report.Held {
 			held.Add(span)
 		}
 	}
-	return held.FindMissing(base.Floor).First >= base.ReplicatedEnd
+	return held.FindMissing(base.Floor).First
 }
 
 // hasIndex asks the directories from base's epoch on. Their earlier answers can be older than base.

@@ -60,3 +60,42 @@ func TestDirectoryWithAPendingKeyIsCalledWithItsPresentOne(t *testing.T) {
 	_, err = appointment.Publish(t.Context())
 	checkErrorText(t, err, "cannot get the directory key")
 }
+
+// Two of four directories are down. One relay has the head at height 6, and the others have lost the checkpoints after an earlier one.
+func TestEpochWithoutAQuorumStartsFromABaseThatHasHolders(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherHeadEnd, heldEnd, expectedEnd chain.Position
+		isGapExpected                      bool
+		expectedSource                     chain.IndexSource
+	}{
+		"nothing is lost":               {3, 6, 6, false, chain.IndexInherited},
+		"an unreplicated one is lost":   {5, 5, 5, false, chain.IndexInherited},
+		"replicated ones are lost":      {3, 3, 3, true, chain.IndexInherited},
+		"no relay has an earlier head":  {6, 3, 0, true, chain.IndexFromFloor},
+		"only the head's tips are lost": {6, 5, 5, false, chain.IndexFromFloor},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startFakeNetwork(t)
+			_, err := network.publishEpoch(1, 2, 3, 4)
+			checkNoError(t, err)
+			network.mutex.Lock()
+			for member := range network.relays {
+				relay, headEnd := &network.relays[member], test.otherHeadEnd
+				if relay.checkpoints, relay.report.Index.End, relay.report.Held[0].End = nil, 6, test.heldEnd; member == 0 {
+					headEnd = 6
+				}
+				for range headEnd {
+					network.appendCheckpoint(relay, 'a')
+				}
+			}
+			network.mutex.Unlock()
+			network.transports[3].Close()
+			network.transports[4].Close()
+			epoch, err := network.publishEpoch(1, 2, 5, 6)
+			checkNoError(t, err)
+			if epoch.Base.Listed.End != test.expectedEnd || (epoch.Gap.Until != 0) != test.isGapExpected || epoch.IndexSource != test.expectedSource {
+				t.Errorf("the epoch has %d positions, the gap %+v and the index source %d; expected %+v", epoch.Base.Listed.End, epoch.Gap, epoch.IndexSource, test)
+			}
+		})
+	}
+}
