@@ -12,6 +12,7 @@ Here the fork had stopped the directories, so none did.
 
 **What remains.** That stall occurred in none of 44 later runs, but 14 failed as the other 11 had: the nodes of the abandoned branch have the tip, and also record a gap.
 After 27 hours the floor has passed the fork, so they cannot learn what the other branch listed. The scenario allows no such gap.
+Without those checkpoints, a node cannot name the tips of the other branch, and so cannot rule out that it lacks one. Omitting the gap would hide a real loss in every run in which the branches differ.
 Those 44 runs tried a history of 100 hours, which has no effect, because the message lifetime of 24 hours bounds it.
 
 **Test.** `TestEmptyHeadOfAnAbandonedBranchBlocksNoCheckpoint`.

@@ -1,4 +1,4 @@
-# A rebuilt index reordered a channel
+# Open: A rebuilt index lists a replay again after a short history
 
 Found by the random fault schedule 21001017. After most disks were erased, an epoch's index began at the floor. The hour of its base stays open, so the directories listed 46 messages again.
 No peer delivered one twice, but a desk that had skipped a channel's start with a gap could deliver it after its successors.
@@ -9,6 +9,7 @@ Directories without the index cannot tell a replay from a pending tip of the sam
 |---|---|
 | Close every hour before `BarHour` | It drops each pending tip that has spread, and each one that a discarded history offers again. Senders would need hours up to two ahead |
 | Keep the checkpoints of the open hours below the floor | They are lost with the same disks, and a rebuild that lacks one never ends |
+| Let the floor pass no tip until its hour has ended | Not built. It would remove the second listing, but `history_mib` and `history_s` could then be exceeded by two hours of tips, or the chain would have to stop |
 | Make the second position harmless | Chosen |
 
 **Invariant.** A desk never delivers a message that one of its channel gaps has skipped. It stores those gaps before it delivers the successor, for as long as a rebuild could leave their hours open.
@@ -17,3 +18,4 @@ The table has the last 4,096, and stays empty in a network whose history exceeds
 I3 therefore holds from `IndexStart` on, and the checker was changed to that. P2 and P3 are checked as before.
 
 Tests: `TestMessageThatARebuiltIndexListsAgainStaysBehindItsChannelGap`, and the schedule `rebuilt-index-lists-again`.
+Expected failure, for the second listing: `TestRebuiltIndexListsNoReplayAfterAShortHistory`.

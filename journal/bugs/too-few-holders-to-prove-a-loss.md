@@ -10,6 +10,10 @@ Otherwise the epoch has a gap from the replicated time until now, and voids noth
 The price is a needless gap if most relays merely restart while the directories are lost. A relay that falsely claims a tip delays its gap until the floor passes it.
 If all directories and all holders are rolled back to one moment, no epoch is needed and nothing records the loss: that state equals an outage.
 
+No check of a claim can remove that delay. A relay that proves to the operator that it has a tip can still withhold it from all others.
+Only more claims than there can be colluders would be safe, but discarding the history below that number loses the tips that a few honest relays hold. Meanwhile every node reports the position as missing.
+The needless gap has no remedy either: relays that have restarted give the same answers whether or not their disks were rolled back with the directories', and in the second case the gap is true.
+
 Tests: `TestEpochHasAGapUnlessTheRelaysRuleOutALoss`, `TestEpochThatDiscardsTheHistoryCausesAGap` and, on real nodes without the flag, `TestNetworkContinuesAfterMostRelaysHaveLostTheirData`.
 The simulator's operator still decides by its own knowledge of the disks.
 
