@@ -4,7 +4,8 @@
 
 **Symptom.** Feeds store tips at the start of a partition, and one member's flood begins before it ends. With each of 4 seeds, 1 to 12 tips are still pending 5 minutes after the partition.
 
-**Likely cause.** Public channels pause while the network rations broadcasts, and that includes a tip that is stored but not yet listed. One member can keep the rationing on. This was not traced.
+**Cause.** A feed releases nothing while tokens are required (`core/outbox/feed.go`), not even a tip that is stored already. One member can keep the rationing on.
+The random schedules that have both feeds and a flood can show this too.
 
 **No fix was tried.**
 
