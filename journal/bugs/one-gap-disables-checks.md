@@ -10,4 +10,4 @@
 
 I4 also took a relay for a holder whose disk was erased before the listing, I11 looked only after the drain had emptied the pools, and no invariant compared the floor with `history_s`.
 
-**Tests.** `TestExcusesCoverOnlyTheirOwnCase`, `TestEarlierGapExcusesNoFailureOfAListedBroadcast`, `TestRelayThatLostItsDiskBeforeTheListingHoldsNothing`, `TestForkExcusesOnlyItsOwnBroadcasts` and `TestPoolIsSampledBeforeTheDrain`.
+**Tests.** `TestExcusesCoverOnlyTheirOwnCase`, `TestEarlierGapExcusesNoFailureOfAListedBroadcast`, `TestRelayThatLostItsDiskBeforeTheListingHoldsNothing`, `TestForkExcusesOnlyItsOwnBroadcasts`, `TestPoolIsSampledBeforeTheDrain` and `TestFloorMustKeepTheHistory`.

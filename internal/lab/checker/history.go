@@ -13,6 +13,8 @@ import (
 const (
 	// listingOverhead repeats what the protocol adds to the size of each message in the history.
 	listingOverhead = 128
+	// floorTolerance bounds the error of the directories' network time over the history's duration.
+	floorTolerance = 10 * time.Second
 )
 
 func (checker *Checker) getEncodedSize(number int) int {
@@ -69,6 +71,26 @@ func (checker *Checker) findSizeLimits() []time.Duration {
 		}
 	}
 	return limits
+}
+
+// checkFloor checks that the floor passes no broadcast within the history that follows its replication.
+func (checker *Checker) checkFloor(report *Report, placements []placement) {
+	var found finding
+	sizeLimits, history := checker.findSizeLimits(), checker.getLeastHistory()
+	risen := slices.CompactFunc(slices.DeleteFunc(slices.Clone(checker.chain.checkpoints), checker.chain.isAmbiguous),
+		func(a, b signedCheckpoint) bool { return a.Epoch == b.Epoch && a.Floor == b.Floor })
+	for number, placed := range placements {
+		if placed.replicatedBy == nil || !placed.isListed || placed.isAmbiguous {
+			continue
+		}
+		index := slices.IndexFunc(risen, func(signed signedCheckpoint) bool {
+			return signed.Floor > placed.position && checker.chain.epochs[signed.Epoch-1].Base.Floor <= placed.position
+		})
+		if index >= 0 && risen[index].at < min(placed.replicatedAt+history-floorTolerance, sizeLimits[number]) {
+			found.add(1, "broadcast %d, replicated at %.1f s and passed at %.1f s", number, placed.replicatedAt.Seconds(), risen[index].at.Seconds())
+		}
+	}
+	report.addViolation("I7", "broadcasts that the floor passed within the history", found)
 }
 
 // losses lists the intervals in which the network may have lost broadcasts, and recovers from that.

@@ -132,3 +132,15 @@ func (core poolInflater) GetStatus(now clock.Local) node.Status {
 func TestPoolIsSampledBeforeTheDrain(t *testing.T) {
 	requireDetection(t, network, func(core node.Core, _ node.Config) node.Core { return poolInflater{core, core.NextTick()} }, "I11")
 }
+
+func TestFloorMustKeepTheHistory(t *testing.T) {
+	plan := scenariotest.ParsePlan(t, shortHistory+network)
+	// The roster is signed by then, so the directories keep 10 s where the checker expects 60.
+	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, AtBarrier: func(time.Duration) { plan.Parameters.HistoryS = 60 }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := result.Report.FormatSummary(); !strings.Contains(summary, "I7: broadcasts that the floor passed within the history") {
+		t.Errorf("expected an early floor:\n%s", summary)
+	}
+}
