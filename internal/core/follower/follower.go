@@ -111,8 +111,11 @@ const (
 	ResultOtherBranch
 )
 
-// AddCheckpoint verifies and keeps a checkpoint of any height.
+// AddCheckpoint verifies and keeps a checkpoint of any height, unless it adds nothing.
 func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoint) (Result, error) {
+	if follower.isRedundant(added) {
+		return ResultIgnored, nil
+	}
 	if err := follower.epoch.VerifyCheckpoint(follower.network, added); err != nil {
 		return ResultIgnored, err
 	}
@@ -138,6 +141,12 @@ func (follower *Follower) AddCheckpoint(now clock.Instant, added *chain.Checkpoi
 		return ResultStored, nil
 	}
 	return ResultIgnored, nil
+}
+
+// isRedundant reports whether added would change nothing even if it were valid, so that a replay costs no verification.
+func (follower *Follower) isRedundant(added *chain.Checkpoint) bool {
+	return follower.epoch != nil && follower.epoch.Contains(&added.Header) && !follower.hasConflict && added.Height <= follower.head.Height &&
+		follower.stored.FindMissing(added.Listed.First).First >= added.Listed.End && !follower.isConflicting(added)
 }
 
 // isConflicting leaves the heads from before a skip to VerifyAncestors, because they may be of an abandoned branch.

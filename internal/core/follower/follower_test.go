@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/testutil/chaintest"
+	"treecast/internal/testutil/rostertest"
 )
 
 func TestConflictsAreDetectedAcrossMissingHeights(t *testing.T) {
@@ -32,6 +35,20 @@ func TestConflictsAreDetectedAcrossMissingHeights(t *testing.T) {
 			if actual := follower.isConflicting(order[1]); actual != test.isConflicting {
 				t.Errorf("%s: isConflicting(height %d) = %t, expected %t", name, order[1].Height, actual, test.isConflicting)
 			}
+		}
+	}
+}
+
+func TestOnlyACheckpointThatCanChangeTheChainIsVerified(t *testing.T) {
+	network := rostertest.NewNetwork(t, 4, nil)
+	signer := chaintest.NewSigner(network.Roster.NetworkID(), network.Operator)
+	earlier, head := signer.List(1), signer.List(2)
+	follower := &Follower{network: network.Roster.NetworkID(), epoch: signer.Epoch, head: &head.Header, recent: []arrival{{Checkpoint: head}}}
+	conflicting := head.Header
+	conflicting.Time++
+	for header, isVerified := range map[chain.Header]bool{earlier.Header: false, head.Header: false, conflicting: true, signer.List(3).Header: true} {
+		if result, err := follower.AddCheckpoint(clock.Instant{}, chain.NewCheckpoint(header, nil, nil)); result != ResultIgnored || (err != nil) != isVerified {
+			t.Errorf("AddCheckpoint returns %d and %v for an unsigned checkpoint of height %d", result, err, header.Height)
 		}
 	}
 }

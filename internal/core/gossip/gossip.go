@@ -20,6 +20,7 @@ import (
 	"treecast/internal/core/availability"
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
+	"treecast/internal/core/recent"
 	"treecast/internal/core/token"
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/chain"
@@ -68,6 +69,8 @@ type Gossip struct {
 	download       rosterDownload
 	heads          headState
 	intake         intake
+	// inboundRefilledAt is when each member may open maxInboundBurstCount links again.
+	inboundRefilledAt recent.Map[roster.Index, clock.Local]
 
 	wants        map[message.ShortID]*want
 	replyLatency time.Duration
@@ -83,6 +86,8 @@ type Gossip struct {
 	nextRepeatAt   clock.Local
 	// isUplinkAwaited: since the last serveAll, an answer has waited for the uplink's budget.
 	isUplinkAwaited bool
+	// bulkSentAt is when the uplink has carried the last reply of lists or roster entries.
+	bulkSentAt clock.Local
 	// Until activeUntil, links may have offers to send. flushedSerial is the inbox's last serial at the last Flush.
 	activeUntil   clock.Local
 	flushedSerial uint64
@@ -93,6 +98,7 @@ func New(config Config, now clock.Local) *Gossip {
 	return &Gossip{
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer: newDialer(config, now), wants: map[message.ShortID]*want{}, heads: headState{retryAt: clock.Never},
+		inboundRefilledAt: recent.Map[roster.Index, clock.Local]{Capacity: inboundPeerCapacity},
 	}
 }
 
@@ -147,12 +153,16 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	}
 	neighbor.heardAt = now.Local
 	gossip.chargeFrame(neighbor, frame)
-	if err := gossip.applyFrame(now, neighbor, frame); err != nil {
+	if !gossip.chargeWork(neighbor, frame) || gossip.applyFrame(now, neighbor, frame) != nil {
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return
 	}
-	gossip.serve(now, neighbor, wire.MaxRequestCount)
-	gossip.pull(now.Local, neighbor, wire.MaxRequestCount)
+	if neighbor.work.allowsPull() || len(frame.Requests) > 0 {
+		gossip.serve(now, neighbor, wire.MaxRequestCount)
+	}
+	if neighbor.work.allowsPull() {
+		gossip.pull(now.Local, neighbor, wire.MaxRequestCount)
+	}
 	gossip.exchangeBitmaps(now, neighbor, frame)
 	if frame.DirectoryMessage != nil && gossip.isDirectoryPeer(neighbor.peer) {
 		gossip.HandleDirectoryMessage(now, neighbor.peer, frame.DirectoryMessage)

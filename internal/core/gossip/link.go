@@ -43,6 +43,7 @@ type link struct {
 	audit     audit
 	roster    rosterLink
 	bitmaps   availability.Stream
+	work      workMeter
 }
 
 // audit compares what an outbound neighbor offers with what this node takes.
@@ -58,16 +59,17 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 	added := &link{id: id, peer: peer, isOutbound: isOutbound, openedAt: now, heardAt: now}
 	added.puller = puller{window: initialInboundWindow, historyWindow: initialInboundWindow, minLatency: maxRequestTimeout}
 	added.server = server{liveAllowance: wire.MaxRequestCount, firstFloor: gossip.Inbox.Chain.Head().Floor}
+	isAdmitted := isOutbound || gossip.admitInbound(now, peer)
 	if isOutbound {
 		finished := gossip.dialer.finishDial(peer)
 		added.isUniform, added.isSpare = finished.hadMajority && gossip.environment.HasMajority, finished.isSpare
 		added.puller.window, added.holderBit = initialOutboundWindow, gossip.findFreeHolderBit()
-	} else {
+	} else if isAdmitted {
 		added.isGuest = !gossip.isDirectoryPeer(peer) && !slices.Contains(listCandidates(gossip.Roster, peer), gossip.Self)
 		gossip.closeDisplacedLinks(added)
 	}
 	_, inboundCount := gossip.CountLinks()
-	if !gossip.environment.CanLink || !isOutbound && inboundCount >= gossip.getInboundLinkLimit() && !gossip.isDirectoryPeer(peer) {
+	if !isAdmitted || !gossip.environment.CanLink || !isOutbound && inboundCount >= gossip.getInboundLinkLimit() && !gossip.isDirectoryPeer(peer) {
 		gossip.Counters.Increment(counter.LinkRefused)
 		gossip.Output.Closes = append(gossip.Output.Closes, id)
 		return

@@ -70,7 +70,7 @@ func (gossip *Gossip) serveLists(now clock.Local, neighbor *link) {
 		remaining.First = checkpoint.Listed.End
 	}
 	neighbor.lists.unanswered = nil
-	gossip.Uplink.Spend(now, reply.size)
+	gossip.spendBulk(now, reply.size)
 	gossip.sendAlone(neighbor, &wire.Frame{Lists: &reply.CheckpointReply})
 }
 

@@ -202,7 +202,11 @@ func (gossip *Gossip) receiveBody(now clock.Instant, neighbor *link, wanted *wan
 		return
 	}
 	verified := gossip.Verifier.RemoveInvalidToken(body)
-	if gossip.addBody(now, wanted, verified) == inbox.ResultRefused {
+	switch gossip.addBody(now, wanted, verified) {
+	case inbox.ResultAdded:
+		neighbor.work.idleFrameCount = 0
+	case inbox.ResultDuplicate:
+	case inbox.ResultRefused:
 		wanted.recordFailure(now.Local, neighbor)
 		if verified != body {
 			gossip.Counters.Increment(counter.TokenInvalid)

@@ -166,7 +166,7 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 	}
 	chunk := requested.BuildChunk(base, request.First)
 	state.credit -= int(chunk.End - chunk.First)
-	gossip.Uplink.Spend(now, len(chunk.Records))
+	gossip.spendBulk(now, len(chunk.Records))
 	gossip.getFrame(neighbor).RosterChunk = &wire.RosterChunk{Serial: request.Serial, Chunk: chunk}
 }
 

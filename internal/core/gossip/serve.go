@@ -49,6 +49,7 @@ func (gossip *Gossip) renewAllowances(now clock.Instant) {
 	for _, neighbor := range gossip.links {
 		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
 		neighbor.pushes.renewAllowance()
+		neighbor.work = workMeter{}
 	}
 	gossip.serveAll(now)
 }
@@ -92,7 +93,7 @@ func (gossip *Gossip) scheduleServeRetry(now clock.Local) {
 
 // awaitUplink reports whether an answer must wait for serveAll, because the budget is spent or others wait for it already.
 func (gossip *Gossip) awaitUplink(now clock.Local) bool {
-	if gossip.isUplinkAwaited = gossip.isUplinkAwaited || !gossip.Uplink.HasSpare(now); gossip.isUplinkAwaited {
+	if gossip.isUplinkAwaited = gossip.isUplinkAwaited || !gossip.Uplink.HasSpare(now) || now < gossip.bulkSentAt; gossip.isUplinkAwaited {
 		gossip.scheduleServeRetry(now)
 	}
 	return gossip.isUplinkAwaited
@@ -107,7 +108,7 @@ func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int
 	}
 	for ; count < min(len(s.requests), maxCount); count++ {
 		next := s.requests[count]
-		if next.entry != nil && s.liveAllowance < 1 {
+		if next.entry != nil && s.liveAllowance < 1 || next.entry == nil && neighbor.work.missCount >= maxMissCount {
 			break
 		}
 		if (next.entry == nil || gossip.isDirectory() || gossip.Uplink.IsNeededForCells(now.Local)) && gossip.awaitUplink(now.Local) {
@@ -125,6 +126,8 @@ func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int
 			} else {
 				s.listedCount++
 			}
+		} else if next.entry == nil && !gossip.hasServedAll(s) {
+			neighbor.work.missCount++
 		}
 		frame := gossip.getFrame(neighbor)
 		frame.Bodies = append(slices.Grow(frame.Bodies, len(s.requests)-count), body)
@@ -133,11 +136,15 @@ func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int
 	return count
 }
 
+func (gossip *Gossip) hasServedAll(s *server) bool {
+	return s.firstFloor+s.listedCount >= gossip.Inbox.Chain.Head().Listed.End+wire.MaxRequestCount
+}
+
 func (gossip *Gossip) readBody(s *server, requested queuedRequest) (*message.Message, error) {
 	switch {
 	case requested.entry != nil:
 		return gossip.Inbox.ReadEntry(requested.entry)
-	case s.firstFloor+s.listedCount >= gossip.Inbox.Chain.Head().Listed.End+wire.MaxRequestCount:
+	case gossip.hasServedAll(s):
 		return nil, nil
 	}
 	return gossip.Inbox.ReadLogged(requested.fingerprint)

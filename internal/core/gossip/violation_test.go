@@ -20,6 +20,7 @@ const scriptedPeer = roster.Index(peerCount)
 
 func (n *network) openScriptedLink(target *peer) wire.LinkID {
 	n.nextLinkID++
+	target.inboundRefilledAt.Set(scriptedPeer, 0)
 	target.HandleLinkUp(n.now.Local, n.nextLinkID, scriptedPeer, false)
 	target.HandleFrame(n.now, n.nextLinkID, &wire.Frame{Hello: &wire.Hello{}, Status: &wire.Status{Epoch: 1}})
 	return n.nextLinkID

@@ -25,7 +25,7 @@ func ParseFrame(network keys.NetworkID, encoded []byte) (*Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := message.Verify(frame.Bodies...); err != nil {
+	if err := message.Verify(frame.ListBodies()...); err != nil {
 		return nil, fmt.Errorf("malformed frame: %w", err)
 	}
 	return frame, nil

@@ -123,6 +123,15 @@ func TestParseFrameNamesWhatIsMalformed(t *testing.T) {
 	}
 }
 
+func TestParseFrameVerifiesPushes(t *testing.T) {
+	body := newFullFrame(1).Bodies[0]
+	encoded := wire.AppendFrame(nil, &wire.Frame{Pushes: []wire.Push{{Body: body}}})
+	encoded[bytes.Index(encoded, body.Bytes())+len(body.Bytes())-1] ^= 1
+	if _, err := wire.ParseFrame(network, encoded); err == nil {
+		t.Error("accepted a push with an invalid signature")
+	}
+}
+
 func TestParseFrameRejectsEveryTruncation(t *testing.T) {
 	encoded := wire.AppendFrame(nil, newFullFrame(1))
 	for size := range len(encoded) {
