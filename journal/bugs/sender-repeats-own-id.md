@@ -1,4 +1,4 @@
-# Partly open: a dishonest sender can have its own tip delivered twice under one ID
+# Open: a sender can have its own tip delivered twice under one ID
 
 This is a price of [renewal](withheld-tip-fails-before-expiry.md), and was known when that was designed. It takes a modified program and the tip's key, so nobody can do it to an honest desk's tip.
 Such a sender could always deliver one text, tag and sequence twice under two IDs. We kept renewal, because the bug before it lost honest desks' tips.
@@ -9,8 +9,8 @@ Such a sender could always deliver one text, tag and sequence twice under two ID
 While that table was in memory and only widened the lookup, a restart of the reader or a wait of two days sufficed. The tests are `TestOriginalIsRejectedAfterABackdatedVersion` and
 `TestOriginalIsNotDeliveredAfterARestartOrTheRemovalOfItsRenewedVersionsKey`. On real processes it passed one run of [a sender that lowered hours by mistake](renewal-lowers-hour-and-duplicates-tip.md).
 
-An independent test bypassed that with a successor, whose ID does not commit to its hour: its originals for 10 ascending hours were all delivered. A successor is now delivered by its position, or else after a search of all hours.
- The tests are `TestSuccessorIsDeliveredAsAnOriginalOfOneHourOnly` and `peers/original_successor_repeats_id`.
+An independent test bypassed that with a successor, whose ID does not commit to its hour: its originals for 10 ascending hours were all delivered. A successor is now delivered only by its position.
+The tests are `TestSuccessorIsDeliveredAsAnOriginalOfOneHourOnly` and `peers/original_successor_repeats_id`.
 
 | Option for the rest | Result |
 |---|---|
@@ -26,13 +26,25 @@ Closing the bug also needs the renewed keys on disk, and the rejection of every 
 
 The shares are from a Monte Carlo run outside the simulator, with 20,000 outages each, among 1,000 members of which a tenth are down for 8 hours on average.
 
-**With checkpoints,** the directories list no ID twice, so a renewed version or a successor is repeated only if they are down and the reader has dropped the key. An honest desk that
-[cannot know that its tip has left](deferred-tip-expires-unsent.md) therefore renews it after such a gap only while checkpoints arrive, which leaves an outage that begins between that and the release. An original first message is still delivered before any verdict, because waiting for one would add about a second to every tip.
+**With checkpoints,** the directories list no ID twice, and a renewed version or a successor is [delivered only by its position](unlisted-successor-reorders-channel.md). So a listed tip is not repeated by a renewal
+(`TestRenewalOfAListedMessageIsNotDeliveredAfterItsKeyHasExpired`). Two cases remain, and both need the early delivery of an original first tip:
 
-**Why the rest stays.** A tip that has never left is renewed under its ID however long it has waited. So a reader without directories must remember every ID for good, or refuse renewed tips, or risk a repeat.
-We risk the repeat, which gives a dishonest sender nothing that a second ID would not.
+| Case | Expected failure |
+|---|---|
+| A renewed version is listed. After 65,536 other renewed tips, its original of a later hour is delivered early | `TestDishonestSenderCannotHaveAnIDDeliveredTwice` |
+| An original is delivered early and never listed. After its key has expired, over 57 hours later, a renewal is listed | `TestUnlistedOriginalIsNotDeliveredAgainAfterItsKeyHasExpired` |
 
-Expected failure: `TestDishonestSenderCannotHaveAnIDDeliveredTwice`.
+An honest desk meets the second case only if it [cannot know that its tip has left](deferred-tip-expires-unsent.md), the pools drop that tip unlisted, and the desk stays down for those hours.
+
+**Why no fix exists within the message format.** Assume that a reader delivers an original first tip without the directories, and that its state per member's tip is not permanent.
+
+1. A renewed version hides its original's hour, so nothing bounds the time between two versions, in either order.
+2. Let a member have n tips delivered in one version. For each, it holds another version that becomes valid at a time of its choice.
+3. The reader must refuse each of those, and deliver new tips, which look the same. If two sets of n IDs left it in one state, it would refuse all IDs of their union. A state of b bits thus refuses a share of
+   about 2^(−b/n) or more of all new tips, which approaches all as n grows.
+
+So a reader repeats IDs, or loses early delivery for good, or keeps a table that one member can grow for ever: 276 MB a day at 200 tips a second and 16 bytes a key, at every desk and outside its retention.
+The last two are worse than the repeat, which gives a dishonest sender nothing that a second ID would not. In the second case, refusing would also lose an accepted tip. Only the proof with hashes removes premise 1.
 
 **Also rejected, on paper.** A hash chain from the original's hour to a fixed last hour would prove that no version is backdated, within the present 16 bytes. But each node would compute one hash per remaining hour for every tip,
 released messages lack the proof, and the repeat without directories would remain. Searching all hours only once the table has overflowed would be permanent after a day at the peak rate.

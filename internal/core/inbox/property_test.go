@@ -30,6 +30,9 @@ func (r *reader) readLog() {
 			continue
 		}
 		next := r.log.GetMessage(r.cursor)
+		if next == nil { // a replica
+			continue
+		}
 		if next.Sequence() != r.sequences[next.Tag()]+1 {
 			r.t.Fatalf("entry %d has sequence %d after %d", r.cursor, next.Sequence(), r.sequences[next.Tag()])
 		}
@@ -61,6 +64,12 @@ func (r *reader) finish() {
 	for position, listed := range r.signer.Listed {
 		if !r.IsDone(chain.Position(position)) || !r.delivered[listed.ID()] && (!r.hasGap || !r.log.StoredProgress().Gaps.Contains(chain.Position(position))) {
 			r.t.Fatalf("position %d is neither delivered nor in a gap", position)
+		}
+		isHeld := func(held chain.Range) bool { return held.Contains(chain.Position(position)) }
+		if ranges := r.GetHeldRanges(); slices.ContainsFunc(ranges[:], isHeld) {
+			if body, _ := r.ReadLogged(listed.Fingerprint()); body == nil {
+				r.t.Fatalf("position %d is advertised, but not served", position)
+			}
 		}
 	}
 }

@@ -91,5 +91,8 @@ func (inbox *Inbox) getFirstRetained() (first chain.Position) {
 		}
 		first = mark.End
 	}
+	if count := len(inbox.gaps); count > 0 { // A new epoch can lower the floor below a gap.
+		first = max(first, inbox.gaps[count-1].End)
+	}
 	return first
 }

@@ -1,7 +1,7 @@
 package inbox_test
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
@@ -65,13 +65,48 @@ func TestOriginalIsNotDeliveredAfterARestartOrTheRemovalOfItsRenewedVersionsKey(
 	}
 }
 
-func TestDishonestSenderCannotHaveAnIDDeliveredTwice(t *testing.T) {
-	d := newDesk(t)
+// expectSecondDelivery takes a desk that has delivered one ID at least once.
+func expectSecondDelivery(t *testing.T, d *desk) {
+	t.Helper()
 	var violation error
-	if d.addOriginalAfter(1, inbox.MaxRenewedCount); d.log.End() != 1 {
-		violation = fmt.Errorf("the log has %d entries with one ID", d.log.End())
+	if d.log.End() == 0 {
+		t.Fatal("the message is not delivered")
+	} else if d.log.GetMessage(1) != nil {
+		violation = errors.New("the log has two deliveries with one ID")
 	}
 	knownbug.ExpectFailure(t, "sender-repeats-own-id", violation)
+}
+
+func TestDishonestSenderCannotHaveAnIDDeliveredTwice(t *testing.T) {
+	d := newDesk(t)
+	d.addOriginalAfter(1, inbox.MaxRenewedCount)
+	expectSecondDelivery(t, d)
+}
+
+func TestUnlistedOriginalIsNotDeliveredAgainAfterItsKeyHasExpired(t *testing.T) {
+	d := newDesk(t)
+	originals, renewed := d.newChannel().SignVersions(hour, hour+100, 1)
+	d.add(originals...)
+	d.advanceTo(hour + 100)
+	d.signer.Next.FirstOpenHour = hour + 76
+	d.runWithHeads(time.Minute)
+	d.list(renewed...)
+	d.add(renewed...)
+	expectSecondDelivery(t, d)
+}
+
+func TestRenewalOfAListedMessageIsNotDeliveredAfterItsKeyHasExpired(t *testing.T) {
+	d := newDesk(t)
+	originals, renewed := d.newChannel().SignVersions(hour, hour+100, 1)
+	d.add(originals...)
+	d.list(originals...)
+	d.advanceTo(hour + 100)
+	d.signer.Next.FirstOpenHour = hour + 76
+	d.listBelowFloor()
+	d.run(time.Minute)
+	d.add(renewed...)
+	d.run(time.Minute)
+	d.assertLog(originals...)
 }
 
 // The other nodes have delivered its original, and so pass it to no directory.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/rostertest"
 )
@@ -221,5 +223,28 @@ func TestHeadReplacesAVoidCheckpointAfterARestart(t *testing.T) {
 		d.header = chain.Header{Epoch: 2}
 		d.listMessages(signChannel("valid")...)
 		requireEqual(t, "epoch of the stored checkpoint", readCheckpoint(t, d.Log(), 0).Epoch, 2)
+	})
+}
+
+func TestDestroyedEntryIsNotDeliveredAgain(t *testing.T) {
+	runDesk(t, func(t *testing.T, d *desk) {
+		destroyed, later := signChannel("destroyed")[0], signChannel("later")[0]
+		d.addMessages(destroyed)
+		d.addMessages(later)
+		cursor := d.EndCursor()
+		killStore(t, d.Store, d.files)
+		for suffix, offset := range map[string]int64{segmentSuffix: segmentHeaderSize, indexSuffix: int64(fileHeaderSize)} {
+			d.files.modifyFile(d.files.findPaths(suffix)[0], func(data []byte) []byte { data[offset+4] ^= 1; return data })
+		}
+		d.Store = openStore(t, testDirectory, d.options)
+		d.startInbox()
+		d.listMessages(destroyed, later)
+		entries, _, err := d.ReadEntries(cursor, 10)
+		requireNoError(t, err)
+		var violation error
+		if len(entries) == 1 && entries[0].Message.ID() == destroyed.ID() {
+			violation = errors.New("the message is delivered again")
+		}
+		knownbug.ExpectFailure(t, "destroyed-entry-is-delivered-again", violation)
 	})
 }

@@ -317,3 +317,30 @@ func TestUnreadableKeyFileRaisesFirstIndexedHourBeforeItAnswers(t *testing.T) {
 		requireKeys(t, disk.Log(), messages)
 	})
 }
+
+func TestUnreadableKeyFileBlocksNoSearchOfAllHours(t *testing.T) {
+	for _, failed := range []operation{operationOpen, operationReadAt} {
+		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+			_, badPath := disk.appendAndRemoveMessages(1200)
+			later := newMessage(5000, 2, 10)
+			disk.Log().AppendMessage(later, 0)
+			requireNoError(t, disk.Close())
+			disk.files.setFault(func(called operation, path string) error {
+				if called == failed && path == badPath {
+					return syscall.EIO
+				}
+				return nil
+			})
+			disk.Store = openStore(t, testDirectory, disk.options)
+			for searched, isExpected := range map[*message.Message]bool{later: true, newMessage(5001, 2, 10): false} {
+				var found inbox.LoggedVersion
+				completeRead(t, func() (err error) {
+					found, err = disk.Log().FindVersion(getKey(disk.Log(), searched).Short, 0)
+					return err
+				})
+				requireEqual(t, "IsLogged", found.IsLogged, isExpected)
+			}
+			requireEqual(t, "FirstIndexedHour", disk.Log().FirstIndexedHour(), 2)
+		})
+	}
+}
