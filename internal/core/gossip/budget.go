@@ -34,9 +34,10 @@ func (gossip *Gossip) chargeFrame(neighbor *link, frame *wire.Frame) {
 	budget.ChargeBytes(inbox.TrafficFixed, addHeaders(frame.Size())-requestedSize)
 }
 
-// declineOffer reports whether the download budget leaves an unlisted message to its listing, which has its size.
+// declineOffer reports whether an unlisted message is left to its listing, which has its size for the download budget, and its predecessor.
 func (gossip *Gossip) declineOffer(neighbor *link, offered wire.Offer) bool {
-	if budget := &gossip.Inbox.Budget; !budget.IsLimited() || budget.AllowsUnlisted(gossip.countRequests()) {
+	budget := &gossip.Inbox.Budget
+	if (!budget.IsLimited() || budget.AllowsUnlisted(gossip.countRequests())) && (!gossip.Inbox.DiscardsNewSuccessors() || gossip.isDirectory()) {
 		return false
 	}
 	gossip.Inbox.DeclineOffer(offered.Key(), offered.HasToken, neighbor.holderBit, gossip.dialer.getQuorum())

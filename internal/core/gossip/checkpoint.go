@@ -154,7 +154,8 @@ func (gossip *Gossip) receiveCheckpoints(now clock.Instant, reply *wire.Checkpoi
 // needs only the others to send and to confirm, and fetches those by position without duplicates.
 func (gossip *Gossip) selectHeads(after chain.Height) []*chain.Checkpoint {
 	head, recent := gossip.Inbox.Chain.Head(), gossip.Inbox.Chain.ListRecent(after)
-	if len(recent) <= maxHeadLag || head.ReplicatedEnd <= recent[0].Listed.First+maxReplicatedListingCount {
+	if len(recent) == 0 || len(recent) <= maxHeadLag && head.Time.Sub(recent[0].Time) <= stallTimeout ||
+		head.ReplicatedEnd <= recent[0].Listed.First+maxReplicatedListingCount {
 		return recent
 	}
 	return gossip.Inbox.Chain.ListRecent(head.ReplicatedHeight)

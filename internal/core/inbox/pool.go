@@ -88,7 +88,7 @@ func (inbox *Inbox) RateOffer(key message.Key, hasToken bool) Need {
 		return NeedNone
 	}
 	if listed := inbox.slots.byShort[key.Short]; listed != nil {
-		if inbox.canFill(listed) && inbox.isSelected(listed) {
+		if inbox.needsRequest(listed) && inbox.isSelected(listed) {
 			return NeedListed
 		}
 		return NeedNone

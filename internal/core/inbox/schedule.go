@@ -81,7 +81,7 @@ func (inbox *Inbox) ListMissing(priority Priority, span chain.Range) iter.Seq[me
 		slots := inbox.listSlots(priority)
 		first, _ := slices.BinarySearchFunc(slots, span.First, compareSlotPosition)
 		for _, s := range slots[first:] {
-			if s.position >= span.End || s.priority == priority && inbox.canFill(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
+			if s.position >= span.End || s.priority == priority && inbox.needsRequest(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
 				return
 			}
 		}

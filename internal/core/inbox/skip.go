@@ -127,7 +127,7 @@ func (inbox *Inbox) selectSlots() {
 			s.selectedAt = 0 // A body that nobody supplies must not hold the balance.
 		}
 		switch {
-		case !inbox.canFill(s):
+		case !inbox.needsRequest(s):
 		case s.selectedAt != 0:
 			budget.selectedSize += s.getBodySize()
 		default:

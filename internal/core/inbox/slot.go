@@ -10,8 +10,12 @@ import (
 	"treecast/internal/format/message"
 )
 
-// maxHeldCount bounds the listed bodies that wait in memory for their predecessor.
-const maxHeldCount = 2048
+const (
+	// maxHeldCount bounds the listed bodies that wait in memory for their predecessor.
+	maxHeldCount = 2048
+	// Only maxRequestedHeldCount of them are requested. The rest is for the bodies in flight, which would otherwise displace each other.
+	maxRequestedHeldCount = maxHeldCount * 3 / 4
+)
 
 // slotState is the stage of a slot.
 type slotState uint8
@@ -128,9 +132,20 @@ func (inbox *Inbox) openSlot(opened *slot, entry *Entry) {
 
 // canFill reports whether a slot lacks its body and would keep it. Lower positions go first, so the
 // end of a long channel cannot keep its start out of memory.
-func (inbox *Inbox) canFill(s *slot) bool {
+func (inbox *Inbox) canFill(s *slot) bool { return inbox.isMissingWithin(s, maxHeldCount) }
+
+// needsRequest is canFill for a body that has yet to be requested.
+func (inbox *Inbox) needsRequest(s *slot) bool { return inbox.isMissingWithin(s, maxRequestedHeldCount) }
+
+func (inbox *Inbox) isMissingWithin(s *slot, maxCount int) bool {
 	held := inbox.slots.held
-	return s.state == slotMissing && (len(held) < maxHeldCount || s.position < held[len(held)-1].position || !inbox.awaitsPredecessor(s))
+	return s.state == slotMissing && (len(held) < maxCount || s.position < held[maxCount-1].position || !inbox.awaitsPredecessor(s))
+}
+
+// DiscardsNewSuccessors reports whether the node would download the new messages of the channels
+// that it has yet to catch up with in vain. Only their listings tell them from the others.
+func (inbox *Inbox) DiscardsNewSuccessors() bool {
+	return len(inbox.slots.held) >= maxRequestedHeldCount && inbox.IsFetchingHistory() && inbox.Chain.IsFresh(inbox.now.Local)
 }
 
 func (inbox *Inbox) awaitsPredecessor(s *slot) bool {
