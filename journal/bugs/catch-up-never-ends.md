@@ -1,21 +1,22 @@
 # A desk with 10 Mbit/s never caught up at peak
 
-An independent test of overload found it: after a stop of 20 s during 12 feeds, the missing tips grew from 4,500 to 23,700.
+**Found by** an independent test of overload, and again after the change to checkpoints by the long fault test `10MbitAtThePeakRate`.
 
-**Cause.** Every live tip of a long channel was downloaded as an orphan, lost its body, and was downloaded again as history.
+**How it showed.** After a stop of 20 s during 12 feeds, the missing tips grew from 4,325 to 25,287 in 2 minutes.
 
-**Fix.** The receiver names the channels that it has postponed, and the neighbor moves their live messages to the history stream. Other channels stay live.
-The desk is ready after about 70 s; with short channels it takes 60 s.
+**Cause.** Every new tip of a long channel was downloaded when it was offered, found the 2,048 held bodies full of earlier ones, and was discarded. That took two thirds of the link.
+The held bodies also displaced each other, because the node requested as many as it could hold, beside those in flight.
 
-**Test.** `TestCatchUpDownloadsTheLiveMessagesOfALongChannelOnce`.
+**Fix.** The node requests only 1,536 bodies that must wait. While it has those and fetches history, it declines unlisted offers as a download budget does. Their listings then show which new tips
+it can deliver. A directory declines nothing, and neither does a node without fresh checkpoints.
 
-| Attempt, cumulative | Result |
-|---|---|
-| Postpone a channel while it has a postponed orphan | 2,354 still missing after 124 s. Each time the history reached the orphans, the channel went live again |
-| Keep it postponed while the history supplies it | Ready after 74 s, but the unit test oscillated: new links had a short history and a long live stream |
-| The neighbor skips while the receiver is over a window behind its log, and the last window of history goes first | Still over 10% downloaded twice |
-| Count requested messages toward the 256 that may run ahead | 3% downloaded twice |
+Before checkpoints, the receiver named its postponed channels to its neighbors. Requesting all history first would delay every new tip by the whole catch-up.
 
-Requesting all history first needs no change of the protocol, but would delay every new tip by the whole catch-up.
+**Cost.** During such a catch-up, a single tip arrives after its listing, and a relay forwards it only then.
 
-**Cost.** One optional extension field in frames, which the previous release ignores. The last 1,024 entries of such a catch-up precede live tips.
+**Tests.** `TestCatchUpDownloadsTheNewMessagesOfLongChannelsOnce` and that fault test.
+
+## A short history delayed new tips
+
+`NewTipPrecedesAShortHistory` failed for another cause. A neighbor sent up to 32 missed checkpoints as heads, whose tips are urgent and fetched oldest first. In a quiet network those cover a minute, so a new tip
+waited behind 980 old ones. `selectHeads` now also omits the replicated checkpoints if they span over 10 s. The test is `TestOldHeadsDoNotMakeAShortHistoryUrgent`.

@@ -49,3 +49,18 @@ func (gossip *Gossip) declineOffer(neighbor *link, offered wire.Offer) bool {
 func (gossip *Gossip) awaitsBudget(now clock.Local, neighbor *link, offerNumber uint64) bool {
 	return !gossip.Inbox.Chain.IsFresh(now) && neighbor.receiver.receivedCount-offerNumber < wire.OfferWindow/2
 }
+
+// deferOffer is awaitsBudget, and otherwise has the inbox record the loss of the offer.
+func (gossip *Gossip) deferOffer(now clock.Local, neighbor *link, declined wire.Offer, offerNumber uint64) bool {
+	isKept := gossip.awaitsBudget(now, neighbor, offerNumber)
+	if !isKept {
+		gossip.Inbox.DiscardOffer(declined.Short)
+	}
+	return isKept
+}
+
+// LacksOffered reports whether the node has not downloaded messages that most of its outbound neighbors have offered seconds ago, and cannot skip them.
+func (gossip *Gossip) LacksOffered(now clock.Local) bool {
+	isWaiting := func(l *link) bool { return l.isRegular() && l.getOfferAge(now) > backlogLag }
+	return gossip.Inbox.LacksUnlisted(now) || gossip.countLinks(isWaiting) >= max(gossip.dialer.getQuorum(), 1)
+}

@@ -65,6 +65,8 @@ type peer struct {
 	editFrame func(frame *wire.Frame)
 	// bodyCount and checkpointCount count what the peer has received.
 	bodyCount, checkpointCount int
+	// bodiesPerStep, unless it is 0, limits the peer's downlink. queuedBodyCount have yet to pass it.
+	bodiesPerStep, queuedBodyCount int
 }
 
 // newNetwork returns peers that are linked and have caught up.
@@ -129,7 +131,18 @@ func (n *network) run(duration time.Duration) {
 		n.now = clock.Instant{Local: n.now.Local.Add(stepDuration), Network: n.now.Network.Add(stepDuration)}
 		arrived := n.inFlight
 		n.inFlight = nil
+		for _, limited := range n.peers {
+			limited.queuedBodyCount = max(limited.queuedBodyCount-limited.bodiesPerStep, 0)
+		}
+		var delayed []delivery
 		for _, next := range arrived {
+			if next.to.bodiesPerStep > 0 {
+				if next.to.queuedBodyCount >= next.to.bodiesPerStep {
+					delayed = append(delayed, next)
+					continue
+				}
+				next.to.queuedBodyCount += len(next.Frame.Bodies)
+			}
 			next.to.bodyCount += len(next.Frame.Bodies)
 			if next.Frame.Heads != nil {
 				next.to.checkpointCount += len(next.Frame.Heads.Checkpoints)
@@ -137,6 +150,7 @@ func (n *network) run(duration time.Duration) {
 			next.to.HandleFrame(n.now, next.Link, next.Frame)
 			n.applyOutput(next.to)
 		}
+		n.inFlight = append(delayed, n.inFlight...)
 		if n.now.Local.Sub(0)%checkpointInterval == 0 && !n.isChainStopped {
 			n.signCheckpoint()
 		}

@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/uplink"
+	"treecast/internal/format/message"
 	"treecast/internal/format/wire"
 )
 
@@ -280,5 +281,41 @@ func TestOnlyACommonHeadWaitsForTheLinksTurn(t *testing.T) {
 		if n.run(announceInterval + announceTickInterval); !isAnnounced() {
 			t.Errorf("%s: not announced within a turn", name)
 		}
+	}
+}
+
+// The returning peer gets 18 bodies for every 12 new messages.
+func TestCatchUpDownloadsTheNewMessagesOfLongChannelsOnce(t *testing.T) {
+	const channelCount, roundCount, absentCount = 12, 1200, 400
+	n := newNetwork(t)
+	returning := n.peers[0]
+	var channels [channelCount][]*message.Message
+	for index := range channels {
+		channels[index] = n.signChain(roundCount)
+	}
+	n.cutOff(returning)
+	for round := range roundCount {
+		if round == absentCount {
+			n.start(0)
+			returning.bodiesPerStep = 9
+		}
+		for _, channel := range channels {
+			n.release(n.getDirectory(), channel[round])
+		}
+		n.run(2 * stepDuration)
+	}
+	if missingCount := returning.Inbox.CountMissing(); missingCount > channelCount*absentCount/2 {
+		t.Errorf("%d messages are missing after %d downloads; expected under half of the %d at the return", missingCount, returning.bodyCount, channelCount*absentCount)
+	}
+}
+
+func TestOldHeadsDoNotMakeAShortHistoryUrgent(t *testing.T) {
+	n := newNetwork(t)
+	server, after := n.peers[1], n.peers[1].Inbox.Chain.Head().Height
+	n.release(n.getDirectory(), n.signSingles(2*maxReplicatedListingCount)...)
+	n.run(3 * time.Second)
+	recentCount := len(server.selectHeads(after))
+	if n.run(stallTimeout); recentCount < 4 || len(server.selectHeads(after)) > 2 {
+		t.Errorf("%d heads are served after 3 s, and %d later; expected all, and then only the unreplicated ones", recentCount, len(server.selectHeads(after)))
 	}
 }

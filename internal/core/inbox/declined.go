@@ -3,6 +3,7 @@ package inbox
 import (
 	"math/bits"
 
+	"treecast/internal/core/follower"
 	"treecast/internal/core/recent"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
@@ -21,6 +22,8 @@ type declinedOffers struct {
 	spread recent.Map[message.ShortID, spreadOffer]
 	// tokenKeyCount counts the changes of the token key.
 	tokenKeyCount uint16
+	// discardedAt is when a link last gave up its offer of a message in spread.
+	discardedAt clock.Local
 }
 
 type spreadOffer struct {
@@ -51,6 +54,19 @@ func (inbox *Inbox) DeclineOffer(key message.Key, hasToken bool, holderBit uint6
 		inbox.declined.spread.Set(key.Short, offer)
 	}
 	inbox.declined.holderBits.Set(key.Short, holderBits)
+}
+
+// DiscardOffer follows DeclineOffer if the node will not request the message before its listing.
+func (inbox *Inbox) DiscardOffer(short message.ShortID) {
+	if inbox.isDeclinedSpread(short) {
+		inbox.declined.discardedAt = inbox.now.Local
+	}
+}
+
+// LacksUnlisted reports whether the directories have stopped before they could list a discarded message. It is neither delivered nor skipped until they return.
+func (inbox *Inbox) LacksUnlisted(now clock.Local) bool {
+	discardedAt := inbox.declined.discardedAt
+	return discardedAt != 0 && !inbox.Chain.IsFresh(now) && inbox.pool.headArrivedAt.Sub(discardedAt) < follower.EffectDelay
 }
 
 func (inbox *Inbox) isDeclinedSpread(short message.ShortID) bool {

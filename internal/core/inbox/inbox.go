@@ -61,6 +61,8 @@ type Inbox struct {
 	Budget Budget
 	// UsesChainTime: the node has no network time, so the head's takes its place.
 	UsesChainTime bool
+	// IsUnsynchronized: network time is only this host's clock.
+	IsUnsynchronized bool
 
 	salt message.Salt
 	// now is the time of the latest event. isTimeProven says that a majority has its network time.
@@ -182,7 +184,8 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 		inbox.Counters.Increment(counter.CheckpointInvalid)
 		return err
 	case result == follower.ResultHead:
-		if inbox.Counters.Increment(counter.CheckpointReceived); !wasFresh {
+		inbox.Counters.Increment(counter.CheckpointReceived)
+		if inbox.pool.headArrivedAt = now.Local; !wasFresh {
 			inbox.pool.resumedAt = now.Local
 		}
 		inbox.recordHead(checkpoint, previousEnd)
@@ -235,13 +238,17 @@ func (inbox *Inbox) selectTime(now clock.Instant) clock.Instant {
 	return now
 }
 
-// getAppendTime returns the time with which to date an entry. No later entry can have an
-// earlier one, so a time that only a minority has counts at most up to the host's clock.
+// getAppendTime returns the time with which to date an entry. No later entry can have an earlier one, so a time that only
+// a minority has counts at most up to the host's clock, and that clock alone up to the chain's time.
 func (inbox *Inbox) getAppendTime() clock.Network {
 	if inbox.isTimeProven {
 		return inbox.now.Network
 	}
-	return min(inbox.now.Network, clock.Network(inbox.now.Local))
+	appendTime, head := min(inbox.now.Network, clock.Network(inbox.now.Local)), inbox.Chain.Head()
+	if chainTime := max(head.Time, head.FloorTime); inbox.IsUnsynchronized && chainTime != 0 {
+		return min(appendTime, chainTime)
+	}
+	return appendTime
 }
 
 // deliver moves an entry's body to the log.

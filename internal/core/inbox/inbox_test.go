@@ -355,3 +355,16 @@ func TestUnreadableEntryLeavesThePoolAndIsReplacedByARepeat(t *testing.T) {
 	}
 	d.assertLog(sent)
 }
+
+func TestHostClockAloneDatesNoEntryAfterTheHead(t *testing.T) {
+	d := newDesk(t)
+	listed, headTime := d.newChannel().Sign(hour, "replayed by this node's directory"), d.now.Network
+	d.list(listed)
+	d.advanceTo(hour + 720)
+	d.IsUnsynchronized = true
+	d.Tick(d.now, false)
+	d.AddListed(d.now, listed)
+	if appendTime, _ := d.log.ReadAppendTime(0); appendTime != headTime {
+		t.Errorf("the append time is %d; expected %d", appendTime, headTime)
+	}
+}

@@ -135,7 +135,9 @@ func (inbox *Inbox) openSlot(opened *slot, entry *Entry) {
 func (inbox *Inbox) canFill(s *slot) bool { return inbox.isMissingWithin(s, maxHeldCount) }
 
 // needsRequest is canFill for a body that has yet to be requested.
-func (inbox *Inbox) needsRequest(s *slot) bool { return inbox.isMissingWithin(s, maxRequestedHeldCount) }
+func (inbox *Inbox) needsRequest(s *slot) bool {
+	return inbox.isMissingWithin(s, maxRequestedHeldCount)
+}
 
 func (inbox *Inbox) isMissingWithin(s *slot, maxCount int) bool {
 	held := inbox.slots.held

@@ -17,7 +17,7 @@ func (node *Node) isTimeTrusted() bool {
 }
 
 func (node *Node) advanceTime(now clock.Local) clock.Instant {
-	node.now = node.clock.GetInstant(now)
+	node.now, node.inbox.IsUnsynchronized = node.clock.GetInstant(now), !node.clock.IsSynchronized()
 	return node.now
 }
 

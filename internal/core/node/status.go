@@ -42,7 +42,7 @@ var (
 func (node *Node) GetStatus(now clock.Local) Status {
 	_, isRelay := node.roster.RelayRank(node.self)
 	status := Status{
-		IsReady: node.isReady(), IsCatchingUp: node.isCatchingUp() || !node.prober.HasMajority() || !node.completeness.isComplete(now),
+		IsReady: node.isReady(), IsCatchingUp: node.isCatchingUp() || node.gossip.LacksOffered(now) || !node.prober.HasMajority() || !node.completeness.isComplete(now),
 		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
