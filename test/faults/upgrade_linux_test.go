@@ -48,6 +48,19 @@ func TestPromisesHoldThroughAFaultyUpgrade(t *testing.T) {
 			nodes[0].Broadcast(single)
 			network.Heal()
 		}},
+		{Name: "OperatorUpgradesFirstUnderPermanentTokens", Spec: spec, IsLong: true, Run: func(network *Network, nodes Group) {
+			network.RunOperator("set", "token_threshold_percent=0")
+			time.Sleep(completionDelay)
+			network.Program = networktest.PresentProgram
+			network.Operator.Upgrade()
+			nodes[4].Run("send", "tip of the earlier release")
+			upgradeNetwork(network, nodes)
+			all := append(Group{network.Operator}, nodes...)
+			nodes.AllowNeedlessGaps()
+			all.ForEach(func(desk *Node) {
+				network.WaitUntil(2*minute, desk.Name+" has the tip", func() bool { return len(desk.ReadMessages()) == 1 })
+			})
+		}},
 		{Name: "FullDiskWith400Records", Spec: spec, IsLong: true, Run: upgradeOnFullDisk(400, 0)},
 		{Name: "FullDiskWith12PendingTips", Spec: spec, IsLong: true, Run: upgradeOnFullDisk(0, 12)},
 		{Name: "DeskIsRestoredToBeforeTheUpgrade", Spec: spec, IsLong: true, Run: func(network *Network, nodes Group) {

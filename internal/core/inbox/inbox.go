@@ -51,6 +51,8 @@ type Config struct {
 	Counters *counter.Set
 	// DownloadRate is the configured Budget.Rate, or 0.
 	DownloadRate float64
+	// AttachToken returns a message with one of this node's tokens, or nil if there is none.
+	AttachToken func(*message.Message) *message.Message
 }
 
 // Inbox orders messages into a Log.

@@ -18,6 +18,9 @@ const (
 	// Each sweep pools this fraction of a second's max_broadcast_rate. All nodes take the oldest unlisted entries,
 	// so a checkpoint lists about that many, and they start no token mode.
 	offerRateDivisor = 16
+	// While tokens are permanent, the members take turns of a second instead, so that no two spend a token on one entry. A turn
+	// takes a quarter of a full stock, so its size does not show whether the member has spent tokens on its own messages.
+	maxTurnCount = 16
 	// maxOfferScanCount bounds the entries that one sweep reads.
 	maxOfferScanCount = 1 << 15
 	// fullGapTableCount is half the capacity of that release's table of channel gaps, because a full one loses those that expire.
@@ -70,7 +73,10 @@ func (inbox *Inbox) offerUnimported() {
 	}
 	inbox.migrated.Offered.Add(chain.Range{End: chain.Position(min(uselessEnd, inbox.migrated.LogEnd))})
 	maxCount := min(inbox.CountPooled()+maxRate/offerRateDivisor+1, maxRate)
-	if inbox.GetTokenMode(inbox.now) != chain.TokensOff {
+	switch {
+	case inbox.areTokensPermanent() && inbox.hasTurn():
+		maxCount = min(maxCount, inbox.CountPooled()+maxTurnCount)
+	case inbox.GetTokenMode(inbox.now) != chain.TokensOff:
 		maxCount = 0
 	}
 	var fingerprints [256]message.Fingerprint
@@ -83,10 +89,9 @@ func (inbox *Inbox) offerUnimported() {
 		for offset, fingerprint := range fingerprints[:count] {
 			logged := Position(unoffered.First) + Position(offset)
 			if fingerprint != (message.Fingerprint{}) && fingerprint.Hour >= max(head.FirstOpenHour, message.GetHour(head.Import.From)) {
-				if inbox.CountPooled() >= maxCount {
+				if inbox.CountPooled() >= maxCount || !inbox.poolUnimported(fingerprint, logged) {
 					return
 				}
-				inbox.restoreEarlyKey(EarlyKey{fingerprint, logged, true})
 			}
 			inbox.migrated.Offered.Add(inbox.getEntryRange(logged))
 		}
@@ -94,6 +99,33 @@ func (inbox *Inbox) offerUnimported() {
 			return
 		}
 	}
+}
+
+func (inbox *Inbox) hasTurn() bool {
+	second := int64(inbox.now.Network) / int64(time.Second)
+	return second%int64(inbox.Roster.MemberCount()) == int64(inbox.Self) && inbox.Chain.IsFresh(inbox.now.Local)
+}
+
+// poolUnimported returns false if the entry at logged must await a read, a token or room.
+func (inbox *Inbox) poolUnimported(fingerprint message.Fingerprint, logged Position) bool {
+	if !inbox.areTokensPermanent() {
+		inbox.restoreEarlyKey(EarlyKey{fingerprint, logged, true})
+		return true
+	}
+	body, err := inbox.Log.ReadMessage(logged)
+	if body == nil {
+		return err == nil
+	}
+	if body = inbox.AttachToken(body); body == nil { // The first appointment has voided the earlier release's tokens.
+		return false
+	}
+	inbox.restoreEarlyKey(EarlyKey{Fingerprint: fingerprint, Position: logged})
+	return inbox.addToPool(inbox.GetKey(fingerprint), body) != ResultRefused
+}
+
+// isUnoffered reports whether the entry at logged is one of the earlier release that this node knows to be unlisted.
+func (inbox *Inbox) isUnoffered(logged Position) bool {
+	return logged < inbox.migrated.LogEnd && inbox.migrated.IsMatched && !inbox.migrated.Offered.Contains(chain.Position(logged))
 }
 
 // getHourAfter returns the first hour that no message can have which was logged until loggedUntil.
@@ -113,7 +145,8 @@ func (inbox *Inbox) finishMigration() {
 	if inbox.migrated.IsMatched || !inbox.isMigrating() && head.Import.From == 0 || head.Epoch == 0 || head.Import.IsOpen || inbox.GetCompleteEnd() < head.Import.End {
 		return
 	}
-	// Here no desk can offer what the import lacks. The earlier release may have accepted messages until most relays followed the chain.
+	// Here tokens limit how much of what the import lacks can be offered before it expires.
+	// The earlier release may have accepted messages until most relays followed the chain.
 	if inbox.isMigrating() && inbox.areTokensPermanent() {
 		if head.ReplicatedHeight == 0 {
 			return

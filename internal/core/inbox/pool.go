@@ -221,7 +221,7 @@ func (inbox *Inbox) getLastOpenHour() message.Hour {
 
 // mayBeUnlisted reports whether a logged message without an early key can still need a verdict.
 func (inbox *Inbox) mayBeUnlisted(logged Position) bool {
-	return inbox.earlyKeys.evicted.Contains(chain.Position(logged))
+	return inbox.earlyKeys.evicted.Contains(chain.Position(logged)) || inbox.isUnoffered(logged)
 }
 
 func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
@@ -256,6 +256,7 @@ func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
 	entry := inbox.newEntry(added, entryPooled)
 	if isDelivered {
 		inbox.earlyKeys.take(key.Short)
+		inbox.migrated.Offered.Add(inbox.getEntryRange(early.Position))
 		entry.position, entry.isDelivered = early.Position, true // The log may lack this version's token or hour.
 	} else if isDeliverable {
 		inbox.deliver(entry)

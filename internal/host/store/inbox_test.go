@@ -27,7 +27,8 @@ type desk struct {
 	network rostertest.Network
 	now     clock.Instant
 	// header is that of the latest checkpoint. A test may edit it for the next.
-	header chain.Header
+	header     chain.Header
+	tokenCount byte
 }
 
 var directoryKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -44,9 +45,17 @@ func runDesk(t *testing.T, run func(*testing.T, *desk)) {
 func (d *desk) startInbox() {
 	epoch, err := chain.SignEpoch(d.network.Operator, 0, nil, chain.Header{}, chain.IndexInherited, []chain.Directory{{Key: chain.DirectoryKey(directoryKey[ed25519.SeedSize:])}})
 	requireNoError(d.t, err)
-	d.inbox = inbox.New(inbox.Config{Roster: d.network.Roster, Log: d.Log(), Counters: &counter.Set{}})
+	d.inbox = inbox.New(inbox.Config{Roster: d.network.Roster, Log: d.Log(), Counters: &counter.Set{}, AttachToken: d.attachToken})
 	d.inbox.HandleEpoch(d.now, epoch)
 	d.runFor(time.Second)
+}
+
+func (d *desk) attachToken(offered *message.Message) *message.Message {
+	if d.tokenCount == 0 {
+		return nil
+	}
+	d.tokenCount--
+	return offered.WithToken(message.Token{Key: [32]byte{d.tokenCount}})
 }
 
 func (d *desk) runFor(duration time.Duration) {

@@ -89,6 +89,29 @@ func TestUpgradeUnderPermanentTokensGivesAGapOnceMostRelaysFollowTheChain(t *tes
 	})
 }
 
+func TestUpgradedDeskSpendsItsTokensOnWhatTheImportLacks(t *testing.T) {
+	runDesk(t, func(t *testing.T, d *desk) {
+		channel := signChannel("a1", "a2", "a3")
+		for _, logged := range channel {
+			d.Log().AppendMessage(logged, d.now.Network)
+		}
+		d.network.Roster = rostertest.NewRosterWithTokens(t, 4, roster.TokenKey{Modulus: [256]byte{0x80}}, func(parameters *roster.Parameters) { parameters.TokenThresholdPercent = 0 })
+		d.upgradeDesk(d.now.Network, 0)
+		d.listMessages()
+		d.listMessages()
+		d.addMessages(channel[0].WithToken(message.Token{Key: [32]byte{99}})) // Another desk has had its turn.
+		requireEqual(t, "pooled count", d.inbox.CountPooled(), 1)
+		d.tokenCount = 5
+		for range 3 {
+			d.listMessages()
+		}
+		requireEqual(t, "pooled count", d.inbox.CountPooled(), 3)
+		requireEqual(t, "token count", d.tokenCount, 3)
+		d.listMessages(channel...)
+		d.requireEntries("", "a1 a2 a3 missed:0")
+	})
+}
+
 func TestUpgradedDeskPoolsEveryEntryThatTheImportLacks(t *testing.T) {
 	const entryCount = 40_000
 	runDesk(t, func(t *testing.T, d *desk) {

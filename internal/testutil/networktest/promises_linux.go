@@ -183,7 +183,7 @@ func (log *readerLog) checkGaps(tips Tips, mayHaveGaps bool) error {
 		case entry.Gap == nil, entry.Gap.Kind == client.GapRetention && index == 0 && log.isRestored:
 		case !mayHaveGaps:
 			return fmt.Errorf("the gap %+v is unexpected", *entry.Gap)
-		case entry.Gap.Kind == client.GapTime && !slices.ContainsFunc(tips, func(tip *Tip) bool { return log.isLacking(tip) && tip.isCoveredBy(entry) }):
+		case entry.Gap.Kind == client.GapTime && !log.mayHaveNeedlessGaps && !slices.ContainsFunc(tips, func(tip *Tip) bool { return log.isLacking(tip) && tip.isCoveredBy(entry) }):
 			return fmt.Errorf("the gap %+v covers no missing tip", *entry.Gap)
 		}
 	}

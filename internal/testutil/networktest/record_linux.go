@@ -45,8 +45,10 @@ type nodeRecord struct {
 
 // readerLog holds the entries that a reader has got by following one chain of cursors.
 type readerLog struct {
-	entries      []client.Entry
-	deliveryByID map[string]delivery
+	// mayHaveNeedlessGaps: a time gap need not cover a missing tip.
+	mayHaveNeedlessGaps bool
+	entries             []client.Entry
+	deliveryByID        map[string]delivery
 	// removedUntil is when the reader last got a gap for entries that the node had stored, and removedCount their total.
 	removedUntil time.Time
 	removedCount uint64
@@ -207,5 +209,15 @@ func (group Group) WaitForRemoval(tip *Tip) {
 	group.WaitForTips(SetupTimeout, tip)
 	for _, node := range group {
 		node.Network.WaitUntil(4*time.Minute, node.Name+" has removed a tip", func() bool { return !node.IsRetaining(tip) })
+	}
+}
+
+// AllowNeedlessGaps is AllowGaps for a schedule in which the nodes cannot know that they lack nothing.
+func (group Group) AllowNeedlessGaps() {
+	group.AllowGaps()
+	for _, node := range group {
+		node.Network.mutex.Lock()
+		node.getLog().mayHaveNeedlessGaps = true
+		node.Network.mutex.Unlock()
 	}
 }
