@@ -62,5 +62,5 @@ in six random schedules of 3 to 4 minutes (half of them with a history of 60 s),
 - The second gap entry of find 5 remains, and that channel waits up to 10 s at that desk.
 - A leader with a failed disk keeps sending heartbeats, so only the timeout for omitted reports deposes it.
 - A sender that is stopped for longer than the history reports its delivered tips as failed (10 and 3 in two runs).
-- The inbox's property test fails with `-rapid.checks 15000 -rapid.seed 7`: after an epoch whose base lies below a node's gap, that node delivers a channel out of order. No real process has shown this.
+- The inbox's property test failed with `-rapid.checks 15000 -rapid.seed 7`: after an epoch whose base lay below a node's gap, that node delivered a channel out of order. It passes now. A check that every advertised position is served was added, and showed that such a gap was advertised.
 - Not tested: round trips above loopback's (the kernel had no netem), colluders, desks that do not relay under load, roster changes, clock steps and power loss.

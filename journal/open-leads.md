@@ -30,7 +30,6 @@ From reading:
 
 From reading:
 
-- `FindFingerprint` searches all hours, so one old key file that is unreadable with its mirror should block all queries and renewed messages.
 - After a backward step, no new gap is recorded while `MissedUntil` is ahead of network time.
 - A renewed tip that has left fails at a restart after its first version's expiry, if the node is ready while `NoTreeReason` is set.
 - 25 to 64 deferred tips fill the queue, so the desk answers busy for hours, and suggests a retry after 2 s.

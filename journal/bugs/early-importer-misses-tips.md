@@ -8,7 +8,10 @@ It pools the oldest of those each second, at 1/16 of the network's rate, and aga
 
 A critical roster field would stop the old release, but the new one cannot send it a roster: their wire versions differ. Importing the newest log instead would let a liar become the importer.
 
-A desk that has a gap over listed positions offers nothing, because it cannot tell which entries are listed. Neither can one in a network that always needs tokens, because the appointment voids those.
-There, every upgraded desk records a gap from its last complete moment until most relays follow the chain. It cannot tell whether the operator's node upgraded last, so the gap may cover nothing.
+A desk that has a gap over listed positions offers nothing, because it cannot tell which entries are listed.
 
-Tests: `TestUpgradeUnderPermanentTokensGivesAGapOnceMostRelaysFollowTheChain`, and `TestUpgradedDeskPoolsEveryEntryThatTheImportLacks`, with 40,000 entries, token mode and a crash.
+In a network that always needs tokens, the appointment voids those of the entries, so the desks offered none, and the tips stayed lost. They now spend their own tokens on them. The members take turns of a second,
+with up to 16 entries each, and a desk that has an unlisted entry forwards it once another has given it a token. All desks at once would spend a token each on the same entry. An exemption from tokens would serve a flooder too.
+Tokens may not suffice before the entries expire, so every upgraded desk there still records a gap, from its last complete moment until most relays follow the chain. That gap may cover nothing.
+
+Tests: the fault test `OperatorUpgradesFirstUnderPermanentTokens`, `TestUpgradedDeskSpendsItsTokensOnWhatTheImportLacks`, `TestUpgradeUnderPermanentTokensGivesAGapOnceMostRelaysFollowTheChain`, and `TestUpgradedDeskPoolsEveryEntryThatTheImportLacks`, with 40,000 entries, token mode and a crash.

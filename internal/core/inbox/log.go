@@ -116,6 +116,8 @@ type Log interface {
 	SyncedEnd() Position
 	// IsSyncFailing reports whether the latest sync has failed, as on a full disk. A slow one has not.
 	IsSyncFailing() bool
+	// SyncCheckpoints reports whether the checkpoints of span are durable, and otherwise has them synced at once.
+	SyncCheckpoints(span chain.Range) (isSynced bool)
 	// SetRetention sets the only time against which retention measures the age of append times.
 	// Whatever its limits, retention removes nothing before the first call, nothing from keptFrom
 	// on, and nothing from StoredProgress().LogEnd on.

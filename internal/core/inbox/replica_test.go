@@ -181,3 +181,14 @@ func TestNewRelayAdvertisesNothingThatItHasRemovedAsADesk(t *testing.T) {
 		t.Errorf("the relay advertises %v; expected only position 1", held)
 	}
 }
+
+func TestSyncedHeightNeedsTheCheckpointOnDisk(t *testing.T) {
+	d := newDesk(t)
+	listed := d.newChannel().Sign(hour, "synced before its listing")
+	d.add(listed)
+	d.log.Sync()
+	if d.list(listed); d.GetSyncedHeight() != 0 {
+		t.Error("the height is confirmed before its checkpoint is synced")
+	}
+	d.assertServes(listed)
+}

@@ -16,6 +16,8 @@ type replication struct {
 type completeHeight struct {
 	height chain.Height
 	logEnd Position
+	// listedEnd is the Listed.End of that height.
+	listedEnd chain.Position
 }
 
 // updateCompleteHeight finds the newest checkpoint of which the node has all that is not replicated yet. Earlier
@@ -28,27 +30,34 @@ func (inbox *Inbox) updateCompleteHeight() {
 	if state.completeHeight == head.Height || !inbox.Chain.IsVerified(head.ReplicatedEnd) {
 		return
 	}
-	height, completeEnd := state.completeHeight, inbox.done.FindMissing(head.ReplicatedEnd).First
+	height, listedEnd, completeEnd := state.completeHeight, chain.Position(0), inbox.done.FindMissing(head.ReplicatedEnd).First
 	for _, checkpoint := range inbox.Chain.ListRecent(height) {
 		if checkpoint.Listed.End <= completeEnd {
-			height = checkpoint.Height
+			height, listedEnd = checkpoint.Height, checkpoint.Listed.End
 		}
 	}
 	if head.Listed.End <= completeEnd {
-		height = head.Height // An epoch's base has no checkpoint here, and a halted one must be proven first.
+		height, listedEnd = head.Height, head.Listed.End // An epoch's base has no checkpoint here, and a halted one must be proven first.
 	}
 	if height > state.completeHeight {
 		// The bound applies while the disk hangs. Replacing the last element only delays its height.
-		state.unsynced = append(state.unsynced[:min(len(state.unsynced), chain.MaxUnreplicatedCount)], completeHeight{height, state.logEnd})
-		state.completeHeight = height
+		state.unsynced = append(state.unsynced[:min(len(state.unsynced), chain.MaxUnreplicatedCount)], completeHeight{height, state.logEnd, listedEnd})
+		if state.completeHeight = height; inbox.isRelay() {
+			inbox.syncCheckpoints(listedEnd) // The poll's answer need not await the start of that.
+		}
 	}
 }
 
-// GetSyncedHeight returns wire.ProbeReply.SyncedHeight.
+func (inbox *Inbox) syncCheckpoints(end chain.Position) (isSynced bool) {
+	unreplicated := chain.Range{First: inbox.Chain.Head().ReplicatedEnd, End: end}
+	return unreplicated.IsEmpty() || inbox.Log.SyncCheckpoints(unreplicated)
+}
+
+// GetSyncedHeight returns wire.ProbeReply.SyncedHeight. It covers the checkpoints too, because no node can fetch a message without its listing.
 func (inbox *Inbox) GetSyncedHeight() chain.Height {
 	state := &inbox.replication
 	inbox.updateCompleteHeight()
-	for len(state.unsynced) > 0 && state.unsynced[0].logEnd <= inbox.Log.SyncedEnd() {
+	for len(state.unsynced) > 0 && state.unsynced[0].logEnd <= inbox.Log.SyncedEnd() && inbox.syncCheckpoints(state.unsynced[0].listedEnd) {
 		state.syncedHeight, state.unsynced = state.unsynced[0].height, state.unsynced[1:]
 	}
 	return state.syncedHeight

@@ -67,6 +67,9 @@ func (log *diskLog) loadCheckpointRanges() error {
 		state.written.Add(span)
 		for missing := log.root.checkpointRanges.FindMissing(first); missing.First < span.End; missing = log.root.checkpointRanges.FindMissing(missing.End) {
 			log.loadLocators(found, missing.Intersect(span))
+			if state.written.CountWithin(missing.Intersect(span)) > 0 { // An earlier process may not have synced them.
+				state.files[found] = fileUnsynced
+			}
 		}
 	}
 	state.known = slices.Clone(state.written)
@@ -169,6 +172,12 @@ func (log *diskLog) syncCheckpoints() (chain.RangeSet, error) {
 			return nil, fmt.Errorf("sync the checkpoints: %w", err)
 		}
 		state.files[target] = fileSynced
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.synced = slices.Clone(state.written)
+	for _, replacement := range state.unwritten {
+		state.synced.Remove(replacement.Listed)
 	}
 	return slices.Clone(state.written), nil
 }

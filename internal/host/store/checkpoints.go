@@ -28,6 +28,9 @@ type checkpointStore struct {
 	mutex         sync.Mutex
 	unwritten     []*chain.Checkpoint
 	unwrittenSize int
+	// synced has the positions whose latest checkpoint is durable. isSyncRequested stays set until maintenance takes it.
+	synced          chain.RangeSet
+	isSyncRequested bool
 	// floor is the argument of DropCheckpointsBefore, until maintenance takes it.
 	floor chain.Position
 }
@@ -44,12 +47,38 @@ func (log *diskLog) PutCheckpoint(checkpoint *chain.Checkpoint) {
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if state.unwrittenSize < maxUnwrittenCheckpointSize {
+	if state.synced.Remove(checkpoint.Listed); state.unwrittenSize < maxUnwrittenCheckpointSize {
 		state.known.Add(checkpoint.Listed)
 		state.unwritten = append(state.unwritten, checkpoint)
 		state.unwrittenSize += len(checkpoint.Bytes())
 		log.maintenanceSignal.send()
 	}
+}
+
+func (log *diskLog) SyncCheckpoints(span chain.Range) bool {
+	state := &log.checkpoints
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if state.synced.CountWithin(span) == span.Count() {
+		return true
+	}
+	state.isSyncRequested = true
+	log.maintenanceSignal.send()
+	return false
+}
+
+// flushCheckpoints writes the checkpoints, and syncs them if the core has asked for that. The core repeats its request after a failure.
+func (log *diskLog) flushCheckpoints() (err error) {
+	state := &log.checkpoints
+	state.mutex.Lock()
+	isSyncRequested := state.isSyncRequested
+	state.isSyncRequested = false
+	state.mutex.Unlock()
+	if !isSyncRequested {
+		return log.writeCheckpoints()
+	}
+	_, err = log.syncCheckpoints()
+	return err
 }
 
 func (log *diskLog) ReadCheckpoint(position chain.Position) (*chain.Checkpoint, error) {

@@ -257,3 +257,20 @@ func TestDestroyedEntryIsNotDeliveredAgain(t *testing.T) {
 		knownbug.ExpectFailure(t, "destroyed-entry-is-delivered-again", violation)
 	})
 }
+
+func TestConfirmedCheckpointOutlastsAPowerLoss(t *testing.T) {
+	runDesk(t, func(t *testing.T, d *desk) {
+		for seed := range uint64(8) {
+			listed := signChannel(fmt.Sprint("tip ", seed))[0]
+			d.addMessages(listed)
+			checkpoint := d.signCheckpoint(nil, listed)
+			d.applyCheckpoint(checkpoint)
+			requireEqual(t, "synced height", d.inbox.GetSyncedHeight(), checkpoint.Height)
+			killStore(t, d.Store, d.files)
+			d.files.losePower(seed)
+			d.Store = openStore(t, testDirectory, d.options)
+			requireEqual(t, "the checkpoint is stored", readCheckpoint(t, d.Log(), checkpoint.Listed.First) != nil, true)
+			d.startInbox()
+		}
+	})
+}

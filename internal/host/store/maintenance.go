@@ -53,7 +53,7 @@ func (log *diskLog) isExpiredLocked(listed segment) bool {
 // an earlier one lacked.
 func (log *diskLog) maintain() error {
 	log.dropForgottenHours()
-	chainErr := errors.Join(log.deleteDroppedCheckpoints(), log.extendProgress(), cmp.Or(log.writeCheckpoints(), log.saveProgressIfDue()))
+	chainErr := errors.Join(log.deleteDroppedCheckpoints(), log.extendProgress(), cmp.Or(log.flushCheckpoints(), log.saveProgressIfDue()))
 
 	log.mutex.Lock()
 	retainedStart := log.getRetainedStartLocked(log.progress.stored)

@@ -79,18 +79,38 @@ func (log *Log) PutCheckpoint(checkpoint *chain.Checkpoint) {
 	log.setRuns(runs)
 }
 
+// SyncCheckpoints implements inbox.Log. The caller starts the sync.
+func (log *Log) SyncCheckpoints(span chain.Range) bool {
+	for position := span.First; position < span.End; {
+		checkpoint := log.findInState(log.current, position)
+		if checkpoint == nil || checkpoint != log.findInState(log.synced, position) {
+			return false
+		}
+		position = checkpoint.Listed.End
+	}
+	return true
+}
+
+// findInState returns the checkpoint of state that lists position, or nil.
+func (log *Log) findInState(state State, position chain.Position) *chain.Checkpoint {
+	if state.checkpoints == nil {
+		return nil
+	}
+	for _, run := range *state.checkpoints {
+		if log.catalog.getPositions(run).Contains(position) {
+			return log.catalog.getCheckpoint(log.catalog.findCheckpoint(run, position))
+		}
+	}
+	return nil
+}
+
 // ReadCheckpoint implements follower.Store.
 func (log *Log) ReadCheckpoint(position chain.Position) (*chain.Checkpoint, error) {
-	for _, run := range log.getRuns() {
-		if !log.catalog.getPositions(run).Contains(position) {
-			continue
-		}
-		if log.isReadFailing() {
-			return nil, ErrInjected
-		}
-		return log.catalog.getCheckpoint(log.catalog.findCheckpoint(run, position)), nil
+	checkpoint := log.findInState(log.current, position)
+	if checkpoint != nil && log.isReadFailing() {
+		return nil, ErrInjected
 	}
-	return nil, nil
+	return checkpoint, nil
 }
 
 // ListCheckpointRanges implements follower.Store.
