@@ -5,8 +5,9 @@
 **Symptom.** Of that schedule's five faults, one suffices: over half of the desks restart with old disks, while a third of the members flood. With each of 4 seeds, 2 or 3 desks still report `backlogged` 5 minutes later.
 No tip was lost or late. Without a fault, and with each of the other four, the desks recover with both of 2 seeds.
 
-**Cause.** Not traced. History gets only the surplus of a budget, and the flood may leave none.
+**Cause.** Probably the budget's order: history gets only what new tips leave, and is skipped only at the floor. With the schedule's seed, the desks stay backlogged with 0.5 and 1 Mbit/s, and recover with 2.
+The warning is then true, because they lack those tips.
 
-**No fix was tried.**
+**No fix was tried.** A fixed share for history would skip more new tips, and a deadline for it would give up tips that the desk can still fetch after the flood.
 
 Expected failure: `TestOpenSchedulesKeepThePromises`.
