@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -26,7 +27,9 @@ type wordSpan struct{ start, end int }
 // NewDocument costs about as much as ten searches for a word. Afterwards, most absent words are rejected without a search.
 func NewDocument(payload []byte) *Document {
 	const maxFilterSize = 4096
-	folded := foldText(payload)
+	folder := textFolderPool.Get().(*textFolder)
+	defer textFolderPool.Put(folder)
+	folded := slices.Clone(folder.foldPayload(payload))
 	grams := make([]byte, min(1<<bits.Len(uint(len(folded))), maxFilterSize))
 	for offset := 0; offset+gramSize <= len(folded); offset++ {
 		index, mask := hashGram(folded[offset : offset+gramSize])

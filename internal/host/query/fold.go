@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -11,13 +12,14 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+	"golang.org/x/text/width"
 )
 
 // variantReplacer merges the lower-case characters that writers exchange, and that no Unicode decomposition relates.
 var variantReplacer = strings.NewReplacer(
 	"ı", "i", "ø", "o", "ł", "l", "đ", "d", "ħ", "h", "æ", "ae", "œ", "oe",
 	"‘", "'", "’", "'", "ʼ", "'", "ʻ", "'", "′", "'", "׳", "'",
-	"‐", "-", "‒", "-", "–", "-", "—", "-", "−", "-",
+	"`", "'", "‛", "'", "‵", "'", "ʹ", "'", "ʽ", "'", "ʾ", "'", "ʿ", "'", "ꞌ", "'", "՚", "'", // No property selects the apostrophes.
 	"\u0671", "\u0627", // alef wasla: alef
 	"\u0649", "\u064a", "\u06cc", "\u064a", // alef maksura and Farsi yeh: yeh
 	"\u06a9", "\u0643", // keheh: kaf
@@ -25,7 +27,7 @@ var variantReplacer = strings.NewReplacer(
 )
 
 // optionalCharacters are ignored. The marks of other scripts, such as Indic vowel signs, distinguish words.
-var optionalCharacters = []*unicode.RangeTable{unicode.Cf, unicode.Variation_Selector, {R16: []unicode.Range16{
+var optionalCharacters = []*unicode.RangeTable{unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point, {R16: []unicode.Range16{
 	{Lo: 0x0300, Hi: 0x036f, Stride: 1}, // accents
 	{Lo: 0x0640, Hi: 0x0640, Stride: 1}, // tatweel
 	{Lo: 0x064b, Hi: 0x065f, Stride: 1}, // Arabic vowels and hamza
@@ -37,6 +39,8 @@ func simplifyCharacter(character rune) rune {
 	switch {
 	case unicode.In(character, optionalCharacters...), unicode.Is(unicode.Mn, character) && unicode.In(character, unicode.Arabic, unicode.Hebrew):
 		return -1
+	case unicode.Is(unicode.Dash, character):
+		return '-'
 	case unicode.IsDigit(character) && unicode.Is(unicode.Arabic, character):
 		return '0' + character&0xf
 	}
@@ -46,9 +50,11 @@ func simplifyCharacter(character rune) rune {
 // foldedCharacter is the result of foldCharacter.
 type foldedCharacter struct {
 	original rune
-	// needsNormalization: NFC may compose or reorder the character with its neighbors.
+	// needsNormalization: NFC may compose or reorder the character with its neighbors, or isWordSymbol.
 	needsNormalization bool
-	folded             string
+	// isWordSymbol: the character is a symbol or a superscript that folds to letters or digits, such as ™ or ¹.
+	isWordSymbol bool
+	folded       string
 }
 
 func foldCharacter(character rune) foldedCharacter {
@@ -62,12 +68,23 @@ func foldCharacter(character rune) foldedCharacter {
 		folded = norm.NFC.String(variantReplacer.Replace(strings.Map(simplifyCharacter, norm.NFD.String(folded))))
 	}
 	isOrderedMark := folded != "" && norm.NFC.PropertiesString(text).CCC() != 0
-	return foldedCharacter{character, isOrderedMark || norm.NFC.QuickSpanString(text) < len(text), folded}
+	isSymbol := unicode.In(character, unicode.S, unicode.No) || unicode.Is(unicode.Lm, character) && unicode.Is(unicode.Other_Lowercase, character)
+	isWordSymbol := isSymbol && !norm.NFKD.IsNormalString(text) && strings.ContainsFunc(folded, isWordCharacter)
+	mayCompose := norm.NFC.QuickSpanString(text) < len(text) || strings.ContainsRune(halfWidthMarks, character)
+	return foldedCharacter{character, isOrderedMark || mayCompose || isWordSymbol, isWordSymbol, folded}
 }
+
+// halfWidthMarks are the voiced sound marks that compose with their kana only at full width.
+const halfWidthMarks = "\uff9e\uff9f"
+
+// readingSeparator ends a phrase, and matches no query, because a folded text has no capitals.
+const readingSeparator = " X "
 
 // textFolder maps the spellings that a query does not distinguish to the same bytes.
 type textFolder struct {
 	output, normalized []byte
+	// needsNormalization is true if it is for any character of the latest text.
+	needsNormalization bool
 	// cache is indexed by a character's low bits.
 	cache [1 << 13]foldedCharacter
 	// shortCache is indexed by a hash of a character's UTF-8, so that a hit needs no decoding.
@@ -95,14 +112,37 @@ func foldText(text []byte) []byte {
 
 // foldText returns valid UTF-8, which the next call overwrites.
 func (folder *textFolder) foldText(text []byte) []byte {
-	if needsNormalization := folder.foldCharacters(text); needsNormalization && norm.NFC.QuickSpan(text) < len(text) {
+	folder.needsNormalization = folder.foldCharacters(text)
+	hasHalfWidthMarks := folder.needsNormalization && bytes.ContainsAny(text, halfWidthMarks)
+	if hasHalfWidthMarks || folder.needsNormalization && norm.NFC.QuickSpan(text) < len(text) {
 		if !utf8.Valid(text) {
 			text = []byte(string([]rune(string(text))))
+		}
+		if hasHalfWidthMarks {
+			text = width.Fold.Bytes(text)
 		}
 		folder.normalized = norm.NFC.Append(folder.normalized[:0], text...)
 		folder.foldCharacters(folder.normalized)
 	}
 	return folder.output
+}
+
+// foldPayload is foldText for the text that is searched. A word symbol can belong to its word, as in km², or follow it, as
+// in Acme™. So a payload that has one gets a second reading, with a space in its place.
+func (folder *textFolder) foldPayload(payload []byte) []byte {
+	isWordSymbol := func(character rune) bool {
+		return character >= utf8.RuneSelf && folder.getFoldedCharacter(character).isWordSymbol
+	}
+	if folded := folder.foldText(payload); !folder.needsNormalization || !bytes.ContainsFunc(payload, isWordSymbol) {
+		return folded
+	}
+	firstReading := slices.Concat(folder.output, []byte(readingSeparator))
+	return append(firstReading, folder.foldText(bytes.Map(func(character rune) rune {
+		if isWordSymbol(character) {
+			return ' '
+		}
+		return character
+	}, payload))...)
 }
 
 // foldCharacters sets output. An invalid byte becomes U+FFFD.
@@ -128,12 +168,18 @@ func (folder *textFolder) getShortCharacter(original uint32) *shortCharacter {
 	return &folder.shortCache[original*0x9e3779b1>>(32-shortCacheBits)]
 }
 
+func (folder *textFolder) getFoldedCharacter(character rune) *foldedCharacter {
+	cached := &folder.cache[uint(character)%uint(len(folder.cache))]
+	if cached.original != character {
+		*cached = foldCharacter(character)
+	}
+	return cached
+}
+
 // cacheCharacter folds the first character of text, which has size bytes and is not ASCII.
 func (folder *textFolder) cacheCharacter(text []byte) (cached *foldedCharacter, size int) {
 	character, size := utf8.DecodeRune(text)
-	if cached = &folder.cache[uint(character)%uint(len(folder.cache))]; cached.original != character {
-		*cached = foldCharacter(character)
-	}
+	cached = folder.getFoldedCharacter(character)
 	var original, folded [8]byte
 	if copy(original[:], text[:size]) > 1 && copy(folded[:], cached.folded) == len(cached.folded) {
 		short := shortCharacter{binary.LittleEndian.Uint64(folded[:]), binary.LittleEndian.Uint32(original[:]), uint8(len(cached.folded)), cached.needsNormalization}
@@ -172,8 +218,9 @@ func (folder *textFolder) foldCachedPrefix(output, text []byte) (readSize, writt
 	return readSize, writtenSize, needsNormalization
 }
 
-// lowerASCIIBytes converts the eight ASCII characters in word to lower case.
+// lowerASCIIBytes converts the eight ASCII characters in word to lower case, and each grave accent to an apostrophe.
 func lowerASCIIBytes(word uint64) uint64 {
 	isFromA, isAfterZ := word+(0x80-'A')*eachByte, word+(0x7f-'Z')*eachByte
-	return word | (isFromA&^isAfterZ&(0x80*eachByte))>>2
+	isGrave := (word + (0x80-'`')*eachByte) &^ (word + (0x7f-'`')*eachByte) & (0x80 * eachByte)
+	return (word | (isFromA&^isAfterZ&(0x80*eachByte))>>2) ^ (isGrave>>7)*('`'^'\'')
 }

@@ -34,7 +34,7 @@ const (
 	firstWideCharacter = 0x3100
 
 	// KeyVersion must change with the keys of any text, so that a stored index is rebuilt.
-	KeyVersion = "1 " + unicode.Version + " " + norm.Version
+	KeyVersion = "2 " + unicode.Version + " " + norm.Version
 )
 
 // characterCode is the result of encodeCharacter. The tail of a space or a control character is 0.
@@ -77,7 +77,7 @@ type KeyExtractor struct {
 func (extractor *KeyExtractor) AppendKeys(keys []postings.Key, payload []byte) []postings.Key {
 	folder := textFolderPool.Get().(*textFolder)
 	defer textFolderPool.Put(folder)
-	keys = extractor.decodeText(keys, folder.foldText(payload))
+	keys = extractor.decodeText(keys, folder.foldPayload(payload))
 	return extractor.appendWordKeys(extractor.appendGramKeys(keys))
 }
 

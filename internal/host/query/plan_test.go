@@ -74,7 +74,7 @@ func TestIndexExcludesOtherTexts(t *testing.T) {
 
 func TestKeysChangeOnlyWithKeyVersion(t *testing.T) {
 	keys := new(KeyExtractor).AppendKeys(nil, []byte("São Paulo’s €3.5bn, Łódź; Київ أَحْمَد 中国の한 😀"))
-	if actual := fmt.Sprintf("%.1s %x", KeyVersion, crc32.ChecksumIEEE(fmt.Append(nil, keys))); actual != "1 750e67a3" {
+	if actual := fmt.Sprintf("%.1s %x", KeyVersion, crc32.ChecksumIEEE(fmt.Append(nil, keys))); actual != "2 750e67a3" {
 		t.Errorf("the version and the checksum of the keys are %q; a stored index is wrong unless both change", actual)
 	}
 }

@@ -55,7 +55,7 @@ func (query *Query) MatchesPayload(payload []byte) bool {
 		return true
 	}
 	folder := textFolderPool.Get().(*textFolder)
-	isMatch := query.MatchesDocument(&Document{folded: folder.foldText(payload)})
+	isMatch := query.MatchesDocument(&Document{folded: folder.foldPayload(payload)})
 	textFolderPool.Put(folder)
 	return isMatch
 }
@@ -118,7 +118,9 @@ func matchNextWord(text []byte, offset int, word []byte) (end int, isMatch bool)
 }
 
 // unspacedScripts have no spaces between words, so a word may end after any of their characters.
-var unspacedScripts = []*unicode.RangeTable{unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar}
+var unspacedScripts = []*unicode.RangeTable{unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, {R16: []unicode.Range16{
+	{Lo: 0x3000, Hi: 0x30ff, Stride: 1}, // The marks that these blocks share, such as ー, have the script Common or Inherited.
+}}}
 
 func isWordCharacter(character rune) bool {
 	return unicode.IsLetter(character) || unicode.IsNumber(character) || unicode.IsMark(character)

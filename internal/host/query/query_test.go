@@ -157,8 +157,9 @@ func FuzzParse(f *testing.F) {
 		if err != nil || strings.ContainsFunc(text+string(payload), func(character rune) bool { return character > unicode.MaxASCII }) {
 			return
 		}
+		foldASCII := func(text string) string { return strings.ReplaceAll(strings.ToUpper(text), "`", "'") }
 		isMissing := func(word string) bool {
-			return !strings.Contains(strings.ToUpper(string(payload)), strings.ToUpper(word))
+			return !strings.Contains(foldASCII(string(payload)), foldASCII(word))
 		}
 		if expected := !slices.ContainsFunc(strings.Fields(text), isMissing); words.MatchesPayload(payload) != expected {
 			t.Errorf("the match of the words %q with %q is not %t", text, payload, expected)
