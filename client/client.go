@@ -33,6 +33,8 @@ type Client struct {
 // whose api_token or named token is token. For an https URL, it needs a valid certificate.
 func New(baseURL, token string) *Client {
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true}
+	// A request's timeout leaves a dead HTTP/2 connection in use, and only a ping closes it.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 15 * time.Second}
 	client := &Client{
 		baseURL: strings.TrimSuffix(baseURL, "/"),
 		token:   token,

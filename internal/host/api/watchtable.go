@@ -116,7 +116,10 @@ func (table *watchTable) getQuery(name string) (query.Query, error) {
 	if err != nil {
 		return query.Query{}, err
 	}
-	if name == client.AnyWatch {
+	// Without a watch, a stream would advance its cursor past the matches of watches that were lost.
+	if name == client.AnyWatch && len(watches) == 0 {
+		return query.Query{}, newError(client.CodeNotFound, "this node has no watches")
+	} else if name == client.AnyWatch {
 		queries := make([]query.Query, len(watches))
 		for index, watch := range watches {
 			queries[index] = watch.query

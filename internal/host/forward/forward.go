@@ -57,9 +57,10 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 			return err
 		}
 		if entry.Gap != nil {
-			forwarder.Logger.Warn("tips may be missing from the feed", "gap", entry.Gap.Kind, "cursor", entry.Cursor)
+			forwarder.Logger.Warn("tips may be missing from the feed", "gap", entry.Gap.Kind, "cursor", nextCursor)
 		}
-		if err := forwarder.Webhook.postUntilAccepted(ctx, entry, forwarder.Logger); err != nil {
+		// Users skip the entry by writing the logged cursor to the file.
+		if err := forwarder.Webhook.postUntilAccepted(ctx, entry, forwarder.Logger.With("cursor", nextCursor)); err != nil {
 			return err
 		}
 		return file.storeCursor(nextCursor)

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,8 +27,10 @@ import (
 const (
 	// attemptTimeout keeps a webhook that never answers from stopping the feed for good.
 	attemptTimeout = time.Minute
-	minRetryDelay  = 250 * time.Millisecond
-	maxRetryDelay  = 15 * time.Second
+	// pingTimeout is the silence before an HTTP/2 ping, and the wait for its answer. A request's timeout leaves a dead connection in use.
+	pingTimeout   = 20 * time.Second
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 15 * time.Second
 	// maxRetryAfter bounds the webhook's Retry-After header, far below the node's retention.
 	maxRetryAfter = 5 * time.Minute
 	// maxResponseSize is the most that is read of a response, so that its connection can be reused.
@@ -63,9 +67,13 @@ func NewWebhook(rawURL string, format Format, headerLines []string) (*Webhook, e
 		if !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
 			return nil, fmt.Errorf("header %d is malformed; expected \"NAME: VALUE\"", index+1)
 		}
+		if slices.Contains([]string{"Content-Length", "Idempotency-Key", "Trailer", "Transfer-Encoding"}, http.CanonicalHeaderKey(name)) {
+			return nil, fmt.Errorf("header %d is %s, which the command controls itself", index+1, name)
+		}
 		header.Add(name, strings.TrimSpace(value))
 	}
-	return &Webhook{rawURL, header, format, &http.Transport{IdleConnTimeout: attemptTimeout}}, nil
+	transport := &http.Transport{IdleConnTimeout: attemptTimeout, HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}}
+	return &Webhook{rawURL, header, format, transport}, nil
 }
 
 // getIdempotencyKey returns a message's ID, which is the same at every desk, or a gap's digest.
@@ -88,12 +96,12 @@ func (webhook *Webhook) postUntilAccepted(ctx context.Context, entry client.Entr
 		retryAfter, err := webhook.postEntry(ctx, entry)
 		if err == nil {
 			if attemptCount > 1 {
-				logger.Info("the webhook has accepted the entry", "cursor", entry.Cursor, "attempt_count", attemptCount)
+				logger.Info("the webhook has accepted the entry", "attempt_count", attemptCount)
 			}
 			return nil
 		}
 		if ctx.Err() == nil {
-			logger.Warn("the webhook has not accepted an entry", "cursor", entry.Cursor, "error", err, "retry_delay", max(delay, retryAfter))
+			logger.Warn("the webhook has not accepted an entry", "error", err, "retry_delay", max(delay, retryAfter))
 		}
 		if err := wait.Sleep(ctx, max(delay, retryAfter)); err != nil {
 			return err
@@ -113,6 +121,7 @@ func (webhook *Webhook) postEntry(ctx context.Context, entry client.Entry) (retr
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, webhook.url, bytes.NewReader(body)) // NewWebhook has parsed the URL.
 	request.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"treecast"}}
 	maps.Copy(request.Header, webhook.header)
+	request.Host = cmp.Or(webhook.header.Get("Host"), request.Host) // net/http ignores it in request.Header.
 	request.Header.Set("Idempotency-Key", getIdempotencyKey(entry))
 	// After most redirects, net/http sends a GET, whose success would lose the entry.
 	httpClient := http.Client{Transport: webhook.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
@@ -121,10 +130,10 @@ func (webhook *Webhook) postEntry(ctx context.Context, entry client.Entry) (retr
 		return 0, errors.Unwrap(err) // err is a *url.Error, which has the URL.
 	}
 	defer response.Body.Close()
-	text, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseSize)) // Only the status counts.
+	_, _ = io.CopyN(io.Discard, response.Body, maxResponseSize) // An error page can repeat the URL or a header, in any encoding.
 	if response.StatusCode/100 == 2 {
 		return 0, nil
 	}
 	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // A malformed value gives 0, and a large one the maximum.
-	return min(time.Duration(seconds)*time.Second, maxRetryAfter), fmt.Errorf("status %d: %.200s", response.StatusCode, bytes.TrimSpace(text))
+	return min(time.Duration(seconds)*time.Second, maxRetryAfter), fmt.Errorf("status %d", response.StatusCode)
 }
