@@ -77,7 +77,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodGet, streamPath, accessRead, append(appendFilterParameters("after"), "all_amendments", "lastEventId"), handler.serveStream},
 		{http.MethodGet, "/v1/messages/search", accessRead, appendFilterParameters("until", "reorder_until", "limit"), handler.serveSearch},
 		{http.MethodGet, messagePathPrefix + "{id}", accessRead, nil, handler.serveMessage},
-		{http.MethodGet, "/v1/pins", accessRead, nil, handler.servePinList},
+		{http.MethodGet, "/v1/pins", accessRead, []string{"match"}, handler.servePinList},
 		{http.MethodPut, pinPathPrefix + "{id}", accessCurate, nil, handler.servePinCreation},
 		{http.MethodDelete, pinPathPrefix + "{id}", accessCurate, nil, handler.servePinRemoval},
 		{http.MethodGet, "/v1/watches", accessRead, nil, handler.serveWatchList},

@@ -205,6 +205,8 @@ paths:
     get:
       operationId: listPins
       summary: List the pinned messages
+      parameters:
+        - $ref: "#/components/parameters/Match"
       responses:
         "200":
           description: At most 1,000 entries, latest delivery first.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"treecast/client"
@@ -63,10 +64,17 @@ func (handler *handler) serveMessage(writer http.ResponseWriter, request *http.R
 	return err
 }
 
-func (handler *handler) servePinList(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {
+func (handler *handler) servePinList(writer http.ResponseWriter, _ *http.Request, parameters url.Values) error {
+	filter, err := handler.parseFilter(parameters)
+	if err != nil {
+		return err
+	}
 	pins, err := handler.log.ListPins()
 	if err != nil {
 		return err
+	}
+	if !filter.isEmpty() {
+		pins = slices.DeleteFunc(slices.Clone(pins), func(pin store.Entry) bool { return !filter.matchesEntry(pin) })
 	}
 	var encoder entryEncoder
 	buffer := []byte(`{"messages":[`)

@@ -1,5 +1,6 @@
 // Calls the node's HTTP API. The session token is no cookie, because that would also reach other ports of this host.
 
+import { accessStorage } from './dom.js';
 import { sealRequest } from './envelope.js';
 
 const SESSION_KEY = 'session';
@@ -15,6 +16,9 @@ const WAITING_CODES = ['busy', 'revoked'];
 // A page that "treecast inbox" has written to a file has apiUrl and session. A served one has neither.
 const standalone = { ...document.getElementById('standalone')?.dataset };
 document.getElementById('standalone')?.remove();
+
+// The session of a served page in a browser that blocks site data.
+let unstoredSession;
 
 // The browser would list each request's address, with the IDs of sent tips and the names of channels.
 performance.setResourceTimingBufferSize(0);
@@ -36,7 +40,7 @@ let signOutError;
 
 // Erases the session, because a program that answers in the node's place can also serve the page at the next reload.
 function signOut(isImpostor) {
-  sessionStorage.removeItem(SESSION_KEY);
+  accessStorage(() => sessionStorage.removeItem(SESSION_KEY));
   const message = isImpostor
     ? 'another program has answered at Treecast’s address; quit the browser before you open the inbox again' : 'the listener does not know its login';
   signOutError ??= Object.assign(new APIError({ error: 'unauthorized', message }), { isImpostor, isUnverified: true });
@@ -58,7 +62,7 @@ export async function fetchJSON(method, path, { query = {}, headers, body, timeo
   const timer = setTimeout(() => controller.abort(new Error('Treecast did not answer')), timeoutMs);
   try {
     const target = `${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
-    const request = await sealRequest(standalone.session ?? sessionStorage.getItem(SESSION_KEY) ?? 'none', { method, target, headers, body });
+    const request = await sealRequest(standalone.session ?? accessStorage(() => sessionStorage.getItem(SESSION_KEY)) ?? unstoredSession ?? 'none', { method, target, headers, body });
     if (!request) throw new APIError({ error: 'invalid_request', message: 'the name or the search is too long' });
     const response = await fetch((standalone.apiUrl ?? '') + request.url, { ...request.options, signal, cache: 'no-store', redirect: 'manual' });
     const sealed = await response.arrayBuffer();
@@ -116,5 +120,9 @@ export async function logIn() {
   const response = await fetch('/v1/sessions', {
     method: 'POST', headers: { Authorization: `Bearer ${loginCode}` }, signal: AbortSignal.timeout(LOGIN_TIMEOUT_MS), cache: 'no-store',
   });
-  sessionStorage.setItem(SESSION_KEY, getResult({ status: response.status, body: await response.json() }).token);
+  unstoredSession = getResult({ status: response.status, body: await response.json() }).token;
+  accessStorage(() => {
+    sessionStorage.setItem(SESSION_KEY, unstoredSession);
+    unstoredSession = undefined;
+  });
 }

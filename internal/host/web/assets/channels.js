@@ -42,7 +42,7 @@ function describeChoice({ channel, isNameInUse }) {
   if (isNameInUse) return 'This name is in use. Choose another, or select that channel above to link this tip to its earlier ones.';
   if (!channel) return 'Readers see that a channel’s tips come from one desk, and get them in order. Each tip makes that desk easier to find, so a channel has a limit.';
   if (channel.remaining === null) return 'This channel has no limit, so it does not hide your desk.';
-  if (channel.remaining === 0) return 'This channel is used up: more tips could reveal your desk. Close it, and do not refer to it in later tips.';
+  if (channel.remaining === 0) return 'This channel is used up, or has ended with a cancelled tip. Close it, and do not refer to it in later tips: that could reveal your desk.';
   return `At most ${formatCount(channel.remaining, 'tip')} left. One that is hard to deliver can count as several.`;
 }
 

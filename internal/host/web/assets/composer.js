@@ -1,19 +1,17 @@
 // Sends tips and reports their outcome. Drafts and outcomes exist only in this
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
-import { fetchJSON } from './api.js';
+import { APIError, fetchJSON } from './api.js';
 import { getChannelChoice, refreshChannels, requireChannelChoice, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
 import { showNewSecret } from './conversation.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
 import { describeError } from './errors.js';
-import { CONNECT_TIMEOUT_MS, Submission } from './submission.js';
-import { countInvisibleCharacters, createTextNodes, encodeText, findDisclosure, revealText } from './text.js';
+import { isAimedClick } from './pointer.js';
+import { CONNECT_TIMEOUT_MS, OUTCOME_LIFETIME_MS, Submission } from './submission.js';
+import { MAX_FRAMED_SIZE, createTextNodes, describeInvisibleCharacters, describeSize, encodeText, findDisclosure, revealText } from './text.js';
 
 const MAX_PAYLOAD_SIZE = 4096;
-const MAX_FRAMED_SIZE = 3840;
 const MAX_CHANNEL_NAME_SIZE = 128;
-// The node erases its own record of an accepted tip after the same time.
-const OUTCOME_LIFETIME_MS = 120_000;
 
 const [byteCount, sendButton, outcomes] = ['byte-count', 'send', 'outcomes'].map(getElement);
 const getDraft = () => getElement('draft');
@@ -42,13 +40,13 @@ const hasUnconfirmedText = () => [...unconfirmedTexts].some((text) => findInDraf
 // The outcome changes when the submission next polls its receipt.
 function createCancelButton(id) {
   const lateText = 'It may have left this desk already.';
-  const reportError = (error) => button.replaceWith(`Not cancelled. ${describeError(error, {
+  const note = createElement('span');
+  // The button stays, because most causes pass.
+  const reportError = (error) => showText(note, ` ${error instanceof APIError ? 'Not cancelled.' : 'The cancellation is not confirmed.'} ${describeError(error, {
     not_found: lateText, not_cancellable: error.message.includes('later') ? 'Cancel the later tips of its channel first.' : lateText,
   })}`);
-  const button = createElement('button', {
-    type: 'button', className: 'cancel-tip', onclick: () => fetchJSON('DELETE', `/v1/broadcasts/${id}`).catch(reportError),
-  }, 'Cancel');
-  return button;
+  const onclick = (event) => isAimedClick(event) && fetchJSON('DELETE', `/v1/broadcasts/${id}`).then(() => showText(note, ''), reportError);
+  return createElement('div', {}, createElement('button', { type: 'button', className: 'cancel-tip', onclick }, 'Cancel'), note);
 }
 
 // Returns a function that sets the state of a new item in the list of outcomes.
@@ -101,13 +99,9 @@ function findObstacle() {
 
 function renderDraft() {
   const draft = getDraft();
-  const size = encodeText(draft.value).length;
-  const excess = size > getMaxSize() ? `: ${formatCount(size - getMaxSize(), 'byte')} too long` : '';
-  showText(byteCount, `${size.toLocaleString('en')} of ${formatCount(getMaxSize(), 'byte')}${excess}`);
-  byteCount.classList.toggle('is-error', Boolean(excess));
-  const invisibleCount = countInvisibleCharacters(draft.value);
-  showText(getElement('invisible-notice'), invisibleCount
-    ? `The text has ${formatCount(invisibleCount, 'invisible character')}, which can identify the copy of a document. Retype pasted text.` : '');
+  showText(byteCount, describeSize(draft.value, getMaxSize()));
+  byteCount.classList.toggle('is-error', encodeText(draft.value).length > getMaxSize());
+  showText(getElement('invisible-notice'), describeInvisibleCharacters(draft.value));
   draft.readOnly = Boolean(lockingSubmission);
   sendButton.ariaDisabled = String(draft.readOnly || hasUnconfirmedText() || Boolean(findObstacle()));
 }
@@ -166,6 +160,7 @@ async function sendDraft() {
       setState('pending', describePending(receipt), receipt);
     }
   } catch (error) {
+    if (receipt) throw error; // The tip is stored, so this is no refusal.
     created?.eraseSecret();
     return setState(...describeRefusal(error));
   } finally {
@@ -175,6 +170,7 @@ async function sendDraft() {
     refreshChannels();
   }
   const state = await submission.waitUntilFinal(receipt, (pending) => setState('pending', describePending(pending), pending));
+  if (state === 'cancelled') created?.eraseSecret();
   setState(state, explanationByFinalState[state]);
 }
 
@@ -186,7 +182,7 @@ async function reportClosure(closure) {
 
 export function startComposer() {
   const form = getElement('composer');
-  form.addEventListener('input', (event) => event.target === getDraft() && renderDraft());
+  form.addEventListener('input', (event) => event.target.matches('#draft, #accepts-replies') && renderDraft());
   // Enter in the name field or the picker would otherwise send the draft, which cannot be undone.
   form.onkeydown = (event) => event.key !== 'Enter' || !event.target.matches('input, select');
   form.onsubmit = (event) => {

@@ -3,8 +3,12 @@
 import { fetchJSON } from './api.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showPane, showText } from './dom.js';
 import { describeError, describeInputError } from './errors.js';
-import { Submission } from './submission.js';
-import { SECRET_PATTERN, SECRET_PREFIX, countInvisibleCharacters, createTextNodes, decodePayload, findDisclosure } from './text.js';
+import { isAimedClick } from './pointer.js';
+import { mergeCounts, parseSecret } from './secret.js';
+import { OUTCOME_LIFETIME_MS, Submission } from './submission.js';
+import { MAX_FRAMED_SIZE, SECRET_PREFIX, createTextNodes, decodePayload, describeInvisibleCharacters, describeSize, encodeText, findDisclosure } from './text.js';
+
+const MAX_REPLY_SIZE = 3072;
 
 const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(getElement);
 
@@ -17,7 +21,7 @@ export function showNewSecret(container, description) {
     createElement('code', {}, secret),
     createElement('div', { className: 'row' },
       createElement('button', { type: 'button', onclick: copySecret }, 'Copy'),
-      createElement('button', { type: 'button', onclick: () => element.remove() }, 'I have saved it')));
+      createElement('button', { type: 'button', onclick: (event) => isAimedClick(event) && element.remove() }, 'I have saved it')));
   container.prepend(element);
   element.scrollIntoView({ block: 'center' });
   return { secret, eraseSecret: () => element.remove() };
@@ -39,32 +43,116 @@ const createPayloadNodes = ({ payload }) => createTextNodes(decodePayload(payloa
 
 const createQuotationNodes = (tip) => [createElement('strong', {}, tip.status ? `Later ${tip.status}: ` : ''), ...createPayloadNodes(tip)];
 
-// Sends the text of the field with id, and returns false if nothing was or will be stored.
-async function sendText(dialog, id, options) {
-  const [{ value: text }, outcome, controls] = [`#${id}`, '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
-  const refuseText = (reason) => { showOutcome(outcome, `Not sent. ${reason}`); return false; };
-  if (!text.trim() && options.query.kind !== 'retraction') return refuseText('The text is empty.');
-  const disclosure = findDisclosure(text);
-  if (disclosure) return refuseText(disclosure);
-  if (countInvisibleCharacters(text)) return refuseText('The text has invisible characters, which can identify the copy of a document. Retype pasted text.');
-  controls.disabled = true;
-  showOutcome(outcome, 'Saving. Keep this page open.');
-  try {
-    const submission = new Submission(text, {}, options);
-    const receipt = await submission.storeTip(() => {});
-    if (receipt.id) resetField(id);
-    const pendingText = document.createTextNode('Pending. Treecast keeps sending it, even if you close this page.');
-    outcome.replaceChildren(pendingText);
-    dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });
-    const budgetNote = receipt.linked_count && receipt.remaining !== null
-      ? ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.` : '';
-    submission.waitUntilFinal(receipt, () => {}).then((state) => { pendingText.data = textByState[state] + budgetNote; });
-    return true;
-  } catch (error) {
-    return refuseText(describeInputError(error, { not_found: 'This computer does not store the tip or the question.' }));
-  } finally {
-    controls.disabled = false;
+const getMaxSize = (field) => (field.id === 'author-text' ? MAX_FRAMED_SIZE : MAX_REPLY_SIZE);
+
+// Shows the size of the text in field and its warning below it.
+function renderTextNote(field) {
+  if (!field.nextElementSibling?.matches('.text-note')) field.after(createElement('p', { className: 'text-note hint', ariaLive: 'polite' }));
+  const [note, warning] = [field.nextElementSibling, describeInvisibleCharacters(field.value)];
+  showText(note, field.value && `${describeSize(field.value, getMaxSize(field))}. ${warning}`);
+  note.classList.toggle('is-error', Boolean(warning) || encodeText(field.value).length > getMaxSize(field));
+}
+
+function clearField(id) {
+  resetField(id);
+  if (getElement(id).nextElementSibling?.matches('.text-note')) getElement(id).nextElementSibling.remove();
+}
+
+// Each dialog has the submissions that it started since it was opened, and that have no final state.
+const submissionsByDialog = new Map([questionDialog, authorDialog].map((dialog) => [dialog, new Set()]));
+
+// Returns the functions that report on a submission: in dialog, and in the sidebar once that is closed.
+function trackSubmission(dialog, kind, text) {
+  const [outcome, line, item] = [dialog.querySelector('[role=status]'), createElement('span', { className: 'submission' }), createElement('li')];
+  let [state, isDetached, isClosed] = ['saving', false, false];
+  const renderItem = () => {
+    item.dataset.state = state;
+    item.replaceChildren(createElement('strong', {}, `Your ${kind}: `), line);
+    if (['saving', 'refused', 'failed', 'unknown'].includes(state)) item.append(createElement('blockquote', { className: 'tip-text' }, text));
+    if (state !== 'saving' && state !== 'pending') item.append(createElement('button', { type: 'button', onclick: (event) => isAimedClick(event) && item.remove() }, 'Dismiss'));
+  };
+  const moveToSidebar = () => {
+    isDetached = true;
+    renderItem();
+    getElement('outcomes').prepend(item);
+  };
+  const detach = () => {
+    isClosed = true;
+    moveToSidebar();
+  };
+  const setState = (latest, explanation) => {
+    [state, line.textContent] = [latest, explanation];
+    if (state !== 'saving' && state !== 'pending') submissionsByDialog.get(dialog).delete(detach);
+    if (!isDetached && !line.isConnected && state !== 'accepted' && state !== 'pending') moveToSidebar(); // A later outcome has replaced it.
+    if (isDetached) renderItem();
+    if (isDetached && state === 'accepted') setTimeout(() => item.remove(), OUTCOME_LIFETIME_MS);
+  };
+  submissionsByDialog.get(dialog).add(detach);
+  outcome.replaceChildren(line);
+  outcome.hidden = false;
+  return { setState, isInDialog: () => !isClosed };
+}
+
+// Shows the lines that the user must save with secret.
+function showCounts(container, secret, { linkedCount, lastRevision }) {
+  const [suffix, lines] = [secret.slice(-4), `linked_count ${linkedCount} last_revision ${lastRevision}`];
+  document.querySelector(`.secret-counts[data-suffix="${suffix}"]`)?.remove();
+  const element = createElement('div', { className: 'secret-counts notice' },
+    createElement('p', {}, createElement('strong', {}, `Save this after the secret that ends in “${suffix}”, `),
+      'and enter it with that secret. It keeps your messages within their limit, and your corrections in order.'),
+    createElement('code', {}, lines), ' ',
+    createElement('button', { type: 'button', onclick: (event) => isAimedClick(event) && element.remove() }, 'I have saved it'));
+  element.dataset.suffix = suffix;
+  container.prepend(element);
+}
+
+function findTextObstacle(field, kind) {
+  if (!field.value.trim() && kind !== 'retraction') return 'The text is empty.';
+  return encodeText(field.value).length > getMaxSize(field) ? 'The text is too long.' : findDisclosure(field.value);
+}
+
+// Sends the text of the field with id, and returns false if nothing was or will be stored. counts are those of an author's secret.
+async function sendText(dialog, id, { query, secret, counts }) {
+  const [field, outcome, controls] = [`#${id}`, '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
+  const obstacle = findTextObstacle(field, query.kind);
+  if (obstacle) {
+    // A repeated key finds the field empty, and must not deny what the first has sent.
+    if (field.value || !outcome.querySelector('.submission')) showOutcome(outcome, `Not sent. ${obstacle}`);
+    return false;
   }
+  const text = field.value;
+  const { setState, isInDialog } = trackSubmission(dialog, query.kind, text);
+  controls.disabled = true;
+  setState('saving', 'Saving. Keep this page open.');
+  outcome.scrollIntoView({ block: 'nearest' });
+  let receipt, submission;
+  try {
+    const known = counts && await mergeCounts(secret, counts);
+    submission = new Submission(text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision } });
+    receipt = await submission.storeTip(() => {});
+  } catch (error) {
+    setState('refused', `Not sent. ${describeInputError(error, { not_found: 'This computer does not store the tip or the question.' })}`);
+    return false;
+  } finally {
+    if (isInDialog()) {
+      controls.disabled = false;
+      if (receipt?.id && getElement(id)) clearField(id);
+      getElement(id)?.focus({ preventScroll: true });
+    }
+  }
+  const notes = [
+    receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
+    receipt.linked_count && receipt.remaining !== null && query.kind !== 'retraction'
+      && ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.`,
+  ].filter(Boolean).join('');
+  setState('pending', `Pending. Treecast keeps sending it, even if you close this page.${notes}`);
+  if (counts && receipt.linked_count) {
+    const latest = await mergeCounts(secret, { linkedCount: receipt.linked_count, lastRevision: receipt.revision });
+    showCounts(getElement(isInDialog() ? 'author-counts' : 'secrets'), secret, latest);
+  }
+  if (isInDialog()) dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });
+  submission.waitUntilFinal(receipt, () => {}).then((state) => setState(state, textByState[state] + notes));
+  return true;
 }
 
 export function openQuestion(tip) {
@@ -75,22 +163,21 @@ export function openQuestion(tip) {
     const query = { kind: 'question', to: tip.id, signed: getElement('is-signed').checked };
     if (!await sendText(questionDialog, 'question', { query, secret: created?.secret })) created?.eraseSecret();
   };
+  getElement('is-signed').checked = false;
   questionDialog.showModal();
   getElement('question').focus();
 }
 
-// The field may have the whole content of a secret file.
 function readSecret() {
-  const { value } = getElement('secret');
-  const secret = value.match(SECRET_PATTERN)?.[0];
-  if (!secret) showOutcome(getElement('author-outcome'), `Enter a secret. It starts with “${SECRET_PREFIX}”.`);
-  const readMaximum = (pattern) => Math.max(0, ...[...value.matchAll(pattern)].map((match) => match[1]));
-  return { secret, linkedCount: readMaximum(/linked_count (\d+)/g), lastRevision: readMaximum(/last_revision (\d+)/g) };
+  const parsed = parseSecret(getElement('secret').value);
+  if (parsed.error) showOutcome(getElement('author-outcome'), `Not sent. ${parsed.error}`);
+  return parsed;
 }
 
 function sendAsAuthor(kind, to) {
-  const { secret, linkedCount, lastRevision } = readSecret();
-  if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, query: { kind, to, linked_count: linkedCount, last_revision: lastRevision } });
+  const { secret, isRetracted, ...counts } = readSecret();
+  if (isRetracted && !to) showOutcome(getElement('author-outcome'), 'Not sent. The tip is retracted already.');
+  else if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, counts, query: { kind, to } });
 }
 
 function createReplyElement(reply) {
@@ -123,7 +210,7 @@ async function findReplies() {
     let missingUntil = '';
     for (let page = { has_more: true }; page.has_more; replies.push(...page.replies)) {
       page = await fetchJSON('GET', '/v1/replies', { query: { after: page.next_cursor }, headers: { 'Treecast-Secret': secret } });
-      if (!field.value.includes(secret)) return; // The user has closed the dialog or entered another secret.
+      if (parseSecret(field.value).secret !== secret) return; // The user has closed the dialog or entered another secret.
       if (page.missing_until > missingUntil) missingUntil = page.missing_until;
     }
     getElement('replies').replaceChildren(...replies.map(createReplyElement));
@@ -132,7 +219,7 @@ async function findReplies() {
       isCatchingUp && 'Treecast is still fetching what it missed, so search again later.',
       missingUntil && `Replies from before ${new Date(missingUntil).toLocaleString()} may be missing here. Another desk may have them.`,
     ].filter(Boolean).join(' ');
-    showOutcome(outcome, outcome.textContent);
+    if (searchText.isConnected) showOutcome(outcome, searchText.data);
   } catch (error) {
     searchText.data = describeError(error);
   }
@@ -150,23 +237,42 @@ export function startConversations() {
     showConfirmation(true);
     getElement('retraction-confirmation').scrollIntoView({ block: 'nearest' });
   };
-  getElement('confirm-retraction').onclick = () => {
+  getElement('confirm-retraction').onclick = (event) => {
+    if (!isAimedClick(event)) return;
     showConfirmation(false);
     sendAsAuthor('retraction');
   };
-  authorDialog.oninput = (event) => { if (event.target.id === 'secret') getElement('replies').replaceChildren(); };
+  const hasDraft = (dialog) => [...dialog.querySelectorAll('textarea:enabled')].some((field) => field.value);
   for (const dialog of [questionDialog, authorDialog]) {
+    dialog.oninput = ({ target }) => {
+      if (target.matches('textarea')) renderTextNote(target);
+      if (target.id !== 'secret') return;
+      getElement('replies').replaceChildren();
+      showConfirmation(false);
+    };
+    dialog.onkeydown = (event) => {
+      if (event.key !== 'Escape' || event.isComposing || !hasDraft(dialog)) return;
+      event.preventDefault();
+      showOutcome(dialog.querySelector('[role=status]'), 'The form has a text. “Close” discards it.');
+    };
     dialog.querySelector('.close-dialog').onclick = () => dialog.close();
     dialog.onclose = () => {
-      dialog.querySelectorAll('textarea, #secret').forEach((field) => resetField(field.id));
+      const isSaving = dialog.querySelector('fieldset').disabled;
+      submissionsByDialog.get(dialog).forEach((detach) => detach());
+      submissionsByDialog.get(dialog).clear();
+      dialog.querySelector('fieldset').disabled = false;
+      dialog.querySelectorAll('textarea, #secret').forEach((field) => clearField(field.id));
       showText(dialog.querySelector('[role=status]'), '');
       showConfirmation(false);
       getElement('replies').replaceChildren();
-      const unsaved = dialog.querySelectorAll('.secret');
+      const unsaved = dialog.querySelectorAll('.secret, .secret-counts');
       getElement('secrets').prepend(...unsaved);
-      if (unsaved.length) showPane('sidebar');
+      if (unsaved.length || isSaving) showPane('sidebar');
       unsaved[0]?.scrollIntoView({ block: 'center' });
     };
   }
-  addEventListener('beforeunload', (event) => document.querySelector('.secret') && event.preventDefault());
+  addEventListener('beforeunload', (event) => {
+    const hasUnsaved = document.querySelector('.secret, .secret-counts, fieldset:disabled, #outcomes [data-state=saving]');
+    if (hasUnsaved || hasDraft(questionDialog) || hasDraft(authorDialog)) event.preventDefault();
+  });
 }

@@ -22,6 +22,15 @@ export function resetField(id, value = '') {
   if (hadFocus) field.focus();
 }
 
+// Returns the result of access, which uses localStorage or sessionStorage, or undefined if the browser blocks site data.
+export function accessStorage(access) {
+  try {
+    return access();
+  } catch {
+    return undefined;
+  }
+}
+
 // Keeps the direction of a user's text apart from that of the sentence around it.
 export const isolateText = (text) => `\u2068${text}\u2069`;
 

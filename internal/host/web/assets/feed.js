@@ -4,9 +4,9 @@ import { fetchJSON } from './api.js';
 import { formatCount, getElement, showNotice, showPane, showText } from './dom.js';
 import { describeInputError } from './errors.js';
 import { isMuted, setMuted } from './mute.js';
-import { fetchPins, setPinned } from './pins.js';
+import { confirmUnpin, fetchPins, setPinned } from './pins.js';
 import { isAimedClick } from './pointer.js';
-import { findLinkedID } from './tip.js';
+import { findLinkedID, findTypedID } from './tip.js';
 import { createView, RENDER_INTERVAL_MS } from './view.js';
 
 // The list does not move for this long after a finger has touched it.
@@ -111,10 +111,17 @@ export function leaveView() {
   else showView();
 }
 
+function restartView() {
+  const restarted = view;
+  restarted.suspendRequests();
+  restarted.runRequests().catch((error) => reportError(restarted, error));
+}
+
 // Removes the muted tips from the list, and keeps row where it is on the screen.
 function removeMutedRows(row) {
   const top = row?.element.getBoundingClientRect().top;
   view.removeMutedRows(row);
+  if (view.removeMutedArrivals()) restartView();
   if (!row) return;
   feed.scrollTop += row.element.getBoundingClientRect().top - top;
   row.element.focus({ preventScroll: true });
@@ -131,6 +138,7 @@ function applyHistoryEntry() {
     history.replaceState(crypto.randomUUID(), '', location.href.split('#')[0]);
     return activateView(createView({ id }));
   }
+  if (restored.lacksPins?.()) return activateView(createView(restored.filter));
   activateView(restored);
   feed.scrollTop = restored.scrollTop;
   removeMutedRows(restored.exitRow);
@@ -149,6 +157,7 @@ export function moveFocus(isForward) {
 export function applyMuteChange(tag) {
   if (!view.isInbox) view.labelRows();
   else if (isMuted(tag)) removeMutedRows(findRow(document.activeElement));
+  else if (isScrolled() || pauseButton.ariaPressed === 'true') view.isStale = true;
   else reloadView();
   // The lists that Back leads to lack the tips of an unmuted channel.
   for (const other of viewByHistoryKey.values()) other.isStale ||= other !== view && Boolean(other.isInbox) && !isMuted(tag);
@@ -172,16 +181,39 @@ function handleListClick(event) {
       target.focus({ preventScroll: true }); // Safari does not focus a clicked button.
       return setMuted(row.entry.tag, target.textContent === 'Mute');
     case 'pin':
-      showNotice('');
-      setPinned(row.entry.id, target.textContent === 'Pin').then(() => view.labelRows(),
-        (error) => showNotice(`The change of the pin is not confirmed. ${describeInputError(error, { not_found: 'This computer no longer stores the tip.' })}`));
+      return changePin(row.entry, target.textContent === 'Pin');
   }
+}
+
+async function changePin(entry, shouldPin) {
+  showNotice('');
+  if (!shouldPin && !await confirmUnpin(entry)) return;
+  await setPinned(entry.id, shouldPin).then(() => view.labelRows(),
+    (error) => showNotice(`The change of the pin is not confirmed. ${describeInputError(error, { not_found: 'This computer no longer stores the tip.' })}`));
+}
+
+// Another page may have changed the pins.
+async function refreshPins() {
+  await fetchPins();
+  if (view.lacksPins?.()) reloadView();
+  else view.labelRows();
+}
+
+// Keeps the text that the user reads still while banner, which is above it, changes its height.
+function anchorBelow(banner) {
+  let height = 0;
+  new ResizeObserver(() => {
+    const latest = banner.offsetHeight && banner.offsetHeight + parseFloat(getComputedStyle(banner).marginBottom);
+    if (feed.scrollTop > 0) feed.scrollTop += latest - height;
+    height = latest;
+  }).observe(banner);
 }
 
 // A link or a stored tip's ID opens that tip. Other text is a query.
 async function submitSearch(text) {
   const previous = view;
-  const entry = /^[0-9a-f]{64}$/i.test(text) && await fetchJSON('GET', `/v1/messages/${text}`).catch((error) => error.code !== 'not_found' && { id: text });
+  const typedID = findTypedID(text);
+  const entry = Boolean(typedID) && await fetchJSON('GET', `/v1/messages/${typedID}`).catch((error) => error.code !== 'not_found' && { id: typedID });
   const id = entry.id ?? findLinkedID(text);
   if (view === previous) showView(id ? { id } : { text: text || undefined });
 }
@@ -224,6 +256,9 @@ export function startFeed() {
   addEventListener('popstate', applyHistoryEntry);
   applyHistoryEntry();
   title.focus({ preventScroll: true });
-  fetchPins().then(() => view.labelRows(), () => {}); // The list and the header report a lasting refusal.
+  const requestPins = () => refreshPins().catch(() => {}); // The list and the header report a lasting refusal.
+  requestPins();
+  addEventListener('focus', requestPins);
+  ['warnings', 'gap-notice'].map(getElement).forEach(anchorBelow);
   setInterval(renderView, RENDER_INTERVAL_MS);
 }

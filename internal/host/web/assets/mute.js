@@ -1,24 +1,24 @@
 // The muted channel tags. They are all that the page writes to localStorage.
 
-import { createElement, getElement } from './dom.js';
+import { accessStorage, createElement, getElement } from './dom.js';
 import { isAimedClick } from './pointer.js';
 import { formatTag } from './tip.js';
 
 const STORAGE_KEY = 'muted-tags';
 const MAX_MUTE_COUNT = 1000;
 
-const loadTags = () => new Set(localStorage.getItem(STORAGE_KEY)?.match(/[0-9a-f]{64}/g));
+const loadTags = () => accessStorage(() => new Set(localStorage.getItem(STORAGE_KEY)?.match(/[0-9a-f]{64}/g)));
 
-let mutedTags = loadTags();
+let mutedTags = loadTags() ?? new Set();
 let handleChange;
 
 export const isMuted = (tag) => mutedTags.has(tag);
 
 export function setMuted(tag, shouldMute) {
-  mutedTags = loadTags(); // Another tab may have changed them.
+  mutedTags = loadTags() ?? mutedTags; // Another tab may have changed them.
   mutedTags.delete(tag);
   if (shouldMute) mutedTags = new Set([...mutedTags, tag].slice(-MAX_MUTE_COUNT));
-  localStorage.setItem(STORAGE_KEY, [...mutedTags].join(' '));
+  accessStorage(() => localStorage.setItem(STORAGE_KEY, [...mutedTags].join(' ')));
   renderMutes();
   handleChange(tag);
 }

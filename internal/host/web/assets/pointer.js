@@ -17,6 +17,16 @@ addEventListener('pointerdown', recordAim, true);
 addEventListener('wheel', () => { hasScrolled = true; }, { capture: true, passive: true });
 addEventListener('keydown', (event) => { hasScrolled ||= SCROLL_KEYS.includes(event.key) && !event.target.matches('input, textarea, select'); }, true);
 
+// The second click of a double click would repeat an action, or hit a control that the first has put under the pointer.
+let clickedElement;
+addEventListener('click', (event) => {
+  if (event.detail === 1) clickedElement = event.target;
+  if (event.detail > 1 && (event.target.closest('button, a') || !(clickedElement?.closest('label') ?? clickedElement)?.contains(event.target))) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}, true);
+
 // A click by keyboard has detail 0. After a click that does not count, a further one does.
 export function isAimedClick(event) {
   const isAimed = event.detail === 0 || (event.detail === 1 && event.target === aimedElement);

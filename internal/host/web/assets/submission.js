@@ -9,6 +9,9 @@ const MAX_REPEAT_AGE_MS = 110_000;
 // How long a submission waits for a node that does not answer at all.
 export const CONNECT_TIMEOUT_MS = 60_000;
 
+// The node erases its own record of an accepted tip after the same time.
+export const OUTCOME_LIFETIME_MS = 120_000;
+
 // The refusals that say nothing about an earlier request with the same idempotency key.
 const CODES_WITHOUT_LOOKUP = ['unauthorized', 'forbidden', 'missing_scope'];
 

@@ -1,6 +1,6 @@
 // Turns untrusted bytes into text that shows what it contains.
 
-import { createElement } from './dom.js';
+import { createElement, formatCount } from './dom.js';
 import { EMOJI_LIST, EMOJI_PART_PATTERN, INVISIBLE_PATTERN } from './invisible.js';
 
 // Package invisible describes these patterns and their groups.
@@ -23,13 +23,26 @@ const formatCodePoint = (character) => character.codePointAt(0).toString(16).toU
 const isStandardEmoji = (emoji) => STANDARD_EMOJI.has([...emoji].map(formatCodePoint).join(' ').replace(/1F3F[B-F]/g, 'tone'));
 
 // Counts the joiners that a script's spelling may need too, because they can also be marks.
-export function countInvisibleCharacters(text) {
+function countInvisibleCharacters(text) {
   let count = 0;
   for (const [, joiner, emoji, other] of text.matchAll(INVISIBLE_CHARACTER)) {
     if (joiner || other) count++;
     else if (emoji && !isStandardEmoji(emoji)) count += emoji.match(EMOJI_PART)?.length ?? 0;
   }
   return count;
+}
+
+export function describeInvisibleCharacters(text) {
+  const count = countInvisibleCharacters(text);
+  return count ? `The text has ${formatCount(count, 'invisible character')}, which can identify the copy of a document. Retype pasted text.` : '';
+}
+
+// The limit of a tip with a secret, and of an amendment.
+export const MAX_FRAMED_SIZE = 3840;
+
+export function describeSize(text, maxSize) {
+  const size = encodeText(text).length;
+  return `${size.toLocaleString('en')} of ${formatCount(maxSize, 'byte')}${size > maxSize ? `: ${formatCount(size - maxSize, 'byte')} too long` : ''}`;
 }
 
 function labelCharacter(character) {

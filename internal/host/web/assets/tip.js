@@ -18,6 +18,9 @@ export const formatTag = (tag) => tag.slice(0, 32).match(/.{8}/g).join(' ');
 // Returns the ID in a link to a tip, from whichever desk.
 export const findLinkedID = (text) => text.match(/^\S*#tip=([0-9a-f]{64})$/i)?.[1];
 
+// Returns the ID that text consists of, apart from punctuation around it.
+export const findTypedID = (text) => text.match(/^(?!-)[\p{P}\s]*([0-9a-f]{64})[\p{P}\s]*$/iu)?.[1].toLowerCase();
+
 export const describeSkips = (count) =>
   `Skipped: ${formatCount(count, 'tip')} exceeded this desk’s download budget. That can include replies, corrections and retractions.`;
 

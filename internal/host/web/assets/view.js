@@ -1,11 +1,11 @@
 // The lists of tips. Each is one unbroken run of the log's matching entries, and bounded: what leaves
 // it is fetched again by cursor. Only a running view makes requests or changes the page.
 
-import { fetchStatusWithLog, fetchUntilAnswered, pollEntries, sleep } from './api.js';
+import { fetchJSON, fetchStatusWithLog, fetchUntilAnswered, pollEntries, sleep } from './api.js';
 import { createElement, formatCount, getElement, isolateText, showText } from './dom.js';
 import { isMuted } from './mute.js';
-import { fetchPins, isPinned } from './pins.js';
-import { createEntryElement, formatTag } from './tip.js';
+import { fetchPins, isPinned, listPinnedIDs } from './pins.js';
+import { createEntryElement, findTypedID, formatTag } from './tip.js';
 
 const PAGE_SIZE = 50;
 const MAX_ROW_COUNT = 200;
@@ -33,6 +33,10 @@ class View {
   // olderCursor continues the list, and is empty at the start of the log. followCursor follows the arrivals.
   olderCursor = '';
   followCursor = '';
+  // shownCursor precedes all arrivals.
+  shownCursor = '';
+  // listedCount is the number of rows that the list has ever had.
+  listedCount = 0;
   // status is the node's when the view was opened.
   status;
   isLoading = true;
@@ -77,7 +81,7 @@ class View {
   async loadAndFollow() {
     if (!this.status) {
       this.status = await fetchStatusWithLog(this.controller.signal);
-      [this.olderCursor, this.followCursor] = [NEWEST_ENTRY, this.status.end_cursor];
+      [this.olderCursor, this.followCursor, this.shownCursor] = [NEWEST_ENTRY, this.status.end_cursor, this.status.end_cursor];
     }
     // Loading can take long if few tips match, so new ones do not wait for it.
     await Promise.all([this.isLoading && this.loadOlder(), this.followLog()]);
@@ -146,6 +150,7 @@ class View {
   addRow(entry, { isNewest }) {
     const row = { entry, element: createEntryElement(entry, this) };
     labelButtons(row);
+    this.listedCount++;
     this.rows[isNewest ? 'unshift' : 'push'](row);
     list[isNewest === Boolean(this.isThread) ? 'append' : 'prepend'](row.element);
     return row.element;
@@ -167,13 +172,25 @@ class View {
     this.rows = this.rows.filter((row) => !isRemoved(row));
   }
 
+  // Returns whether the requests must start again, to count the arrivals anew or to refill the list.
+  removeMutedArrivals() {
+    if (!this.isInbox) return false;
+    const mustRecount = Boolean(this.overflowCursor);
+    if (mustRecount) [this.arrivals, this.followCursor, this.overflowCursor] = [[], this.shownCursor, ''];
+    this.arrivals = this.arrivals.filter((entry) => this.isShown(entry));
+    this.arrivalCount = this.arrivals.length;
+    const mustRefill = Boolean(this.olderCursor) && this.rows.length < PAGE_SIZE / 2;
+    this.isLoading ||= mustRefill;
+    return mustRecount || mustRefill;
+  }
+
   showArrivals() {
     if (this.overflowCursor) {
       [this.rows, this.olderCursor] = [[], this.overflowCursor];
       list.replaceChildren();
     }
     for (const entry of this.arrivals.splice(-PAGE_SIZE).reverse().filter((arrival) => this.isShown(arrival))) this.addRow(entry, { isNewest: true });
-    [this.arrivalCount, this.overflowCursor] = [0, ''];
+    [this.arrivalCount, this.overflowCursor, this.shownCursor] = [0, '', this.followCursor];
     for (const row of this.rows.splice(MAX_ROW_COUNT).reverse()) {
       row.element.remove();
       this.olderCursor = row.entry.cursor;
@@ -204,10 +221,47 @@ class InboxView extends View {
 }
 
 class SearchView extends View {
+  // removedIDs are the pins that have left the top of the list.
+  removedIDs = new Set();
   title = this.filter.watchName ? `Watch “${isolateText(this.filter.watchName)}”` : `Tips with “${isolateText(this.filter.text)}”`;
 
+  async loadAndFollow() {
+    await Promise.all([super.loadAndFollow(), this.waitForTypedID()]);
+  }
+
+  // The matching pins that the log has dropped follow its last page.
+  async searchEntries(query) {
+    const page = await super.searchEntries(query);
+    if (!page.next_cursor) {
+      const pins = await fetchJSON('GET', '/v1/pins', { query: { match: this.filter.text }, signal: this.controller.signal }).catch(() => undefined);
+      this.controller.signal.throwIfAborted();
+      this.hasUnreadPins = !pins;
+      const pageIDs = new Set([...page.messages, ...this.arrivals, ...this.rows.map((row) => row.entry)].map((entry) => entry.id));
+      page.messages.push(...pins?.messages.filter((pin) => !pageIDs.has(pin.id) && !this.removedIDs.has(pin.id)) ?? []);
+    }
+    return page;
+  }
+
+  handleRemovedRows(rows) {
+    super.handleRemovedRows();
+    rows.filter((row) => isPinned(row.entry.id)).forEach((row) => this.removedIDs.add(row.entry.id));
+  }
+
+  // No query matches the ID of a tip, so this asks for the tip until it has arrived.
+  async waitForTypedID() {
+    const [id, { signal }] = [findTypedID(this.filter.text), this.controller];
+    while (id && !this.hasTypedTip) {
+      await sleep(RENDER_INTERVAL_MS);
+      const entry = await fetchUntilAnswered(`/v1/messages/${id}`, {}, signal).catch((error) => (error.code === 'not_found' ? undefined : Promise.reject(error)));
+      if (!entry) continue;
+      this.hasTypedTip = true;
+      this.addArrival(entry);
+    }
+  }
+
   describeEnd() {
-    return `${list.querySelector('.tip') ? 'No more stored tips match.' : 'No stored tip matches.'} New matches appear as they arrive.`;
+    return `${list.querySelector('.tip') ? 'No more stored tips match.' : 'No stored tip matches.'} New matches appear as they arrive.${
+      this.hasUnreadPins ? ' The pins could not be searched.' : ''}`;
   }
 }
 
@@ -296,6 +350,11 @@ class FixedView extends View {
 class PinView extends FixedView {
   title = 'Pinned tips';
   note = 'They stay until you unpin them. Whoever gets this computer can see which tips are pinned.';
+
+  lacksPins() {
+    const listedIDs = new Set([...this.rows.map((row) => row.entry), ...this.remainingEntries ?? []].map((entry) => entry.id));
+    return !this.isLoading && listPinnedIDs().some((id) => !listedIDs.has(id));
+  }
 
   fetchEntries(signal) {
     return fetchPins(signal, () => showText(progress, 'The pins cannot be read now. Run “treecast pin list” for the cause.'));
