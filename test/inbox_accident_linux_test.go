@@ -244,11 +244,11 @@ func TestInboxCountsNoUnlistedMatchAsSeen(t *testing.T) {
 	checkNoError(t, f.desk.Client.PutWatch(t.Context(), "Fillers", "filler"))
 	f.appendTips(listFillers(60)...)
 	f.openPage()
-	f.waitForText("#watches", "60 new")
+	f.waitForText("#watches button", "60 new")
 	f.activateControl("#watches button")
 	f.waitForText("#show-older", "older")
 	time.Sleep(5 * time.Second) // two rounds of polling
-	f.waitForText("#watches", "60 new")
+	f.waitForText("#watches button", "60 new")
 	f.activateControl("#show-older")
 	f.waitForTexts("#watches .count", "no count", func(texts []string) bool { return len(texts) == 0 })
 }
@@ -306,4 +306,17 @@ func TestInboxFindsAPinThatTheLogHasDropped(t *testing.T) {
 	f.submitSearch("harbor")
 	f.waitForText("#feed-title", "harbor")
 	f.waitForTips("harbor permit")
+}
+
+func TestInboxKeepsOlderPagesUntilTheUserLeavesThem(t *testing.T) {
+	f := startReadingTest(t)
+	f.appendTips(listFillers(250)...)
+	f.openPage()
+	for range 4 {
+		f.activateControl("#show-older")
+	}
+	f.waitForText("#show-newest", "Show the newest")
+	evaluateScript[chromedp.Void](f.browser, `document.activeElement.blur(), void (feed.scrollTop = 0)`)
+	time.Sleep(2 * time.Second) // four renderings
+	f.checkCount(".tip", 200)
 }

@@ -106,6 +106,7 @@ func TestInboxOpensAPinnedTipByItsLinkAfterRetention(t *testing.T) {
 	f.activateControl("#show-pins")
 	f.waitForTips("pinned")
 	f.activateControl("[data-action=pin]")
+	f.activateControl("#confirm-unpin")
 	f.waitForTexts("[data-action=pin]", "Pin", func(texts []string) bool { return slices.Equal(texts, []string{"Pin"}) })
 	f.activateControl("#show-pins")
 	f.waitForText("#feed-progress", "No tip is pinned.")

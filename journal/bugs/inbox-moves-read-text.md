@@ -4,8 +4,8 @@
 
 **Cause.** An unmute reloaded the list, and nothing compensated for a banner's height.
 
-**Fix.** A scrolled or paused list offers the newest tips instead, and scrolls by the banner's height.
+**Fix.** A scrolled or paused list offers the newest tips instead, and scrolls by the banner's height. A list of older pages is no longer replaced by itself.
 
-**Test.** `TestInboxKeepsThePositionAtAnUnmuteAndABanner`.
+**Test.** `TestInboxKeepsThePositionAtAnUnmuteAndABanner`, `TestInboxKeepsOlderPagesUntilTheUserLeavesThem`.
 
 **Cost.** None.

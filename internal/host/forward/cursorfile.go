@@ -37,7 +37,8 @@ func openCursorFile(path string) (*cursorFile, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(fmt.Errorf("read the cursor file: %w", err), lock.Close())
 	}
-	return &cursorFile{path, strings.TrimSpace(string(content)), err != nil, lock}, nil
+	// The log shows the empty cursor as "", and users copy it from there.
+	return &cursorFile{path, strings.Trim(strings.TrimSpace(string(content)), `"`), err != nil, lock}, nil
 }
 
 func (file *cursorFile) storeCursor(cursor string) error {

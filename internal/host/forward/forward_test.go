@@ -52,6 +52,7 @@ func TestGapsSkipsAndALostLog(t *testing.T) {
 		{"", false, []string{gap, tip}},
 		{"", true, []string{tip}},
 		{"\n", true, []string{gap, tip}}, // after a kill that follows a reset
+		{`""`, true, []string{gap, tip}}, // the logged cursor of a reset
 		{"\ufeff1\r\n", false, []string{tip}},
 		{"lost\n", true, []string{reset, gap, tip}},
 	} {

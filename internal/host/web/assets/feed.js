@@ -38,7 +38,7 @@ function isHeld() {
 
 function renderView() {
   if (document.hidden) return;
-  if (!isHeld() && (view.hasMissedArrivals || (view.isStale && view.isInbox))) return reloadView();
+  if (!isHeld() && (view.hasMissedArrivals || (view.isStale && view.isInbox && !view.hasPagedBack))) return reloadView();
   view.renderArrivals(isHeld());
   showText(newestButton, view.isStale ? 'Show the newest' : view.arrivalCount ? `Show ${formatCount(view.arrivalCount, 'new tip')}` : '');
 }

@@ -44,6 +44,8 @@ class View {
   isStale = false;
   // hasMissedArrivals: the list is stale because it was not shown, not because the user has paged back.
   hasMissedArrivals = false;
+  // hasPagedBack: the newest rows have made room for older ones, which only the user may replace.
+  hasPagedBack = false;
   hasMutedEntries = false;
   note = '';
 
@@ -118,7 +120,7 @@ class View {
   }
 
   handleRemovedRows() {
-    this.isStale = true;
+    this.isStale = this.hasPagedBack = true;
   }
 
   // A hidden page fetches no tips.
