@@ -255,8 +255,10 @@ export function startConversations() {
       event.preventDefault();
       showOutcome(dialog.querySelector('[role=status]'), 'The form has a text. “Close” discards it.');
     };
-    dialog.querySelector('.close-dialog').onclick = () => dialog.close();
-    dialog.onclose = () => {
+    // The close event comes a frame later, when the user may be aiming at the sidebar or have opened the dialog again.
+    dialog.onclose = () => { if (!dialog.open) closeDialog(); };
+    const closeDialog = dialog.oncancel = dialog.querySelector('.close-dialog').onclick = () => {
+      dialog.close();
       const isSaving = dialog.querySelector('fieldset').disabled;
       submissionsByDialog.get(dialog).forEach((detach) => detach());
       submissionsByDialog.get(dialog).clear();
