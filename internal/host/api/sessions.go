@@ -153,10 +153,16 @@ func (table *sessionTable) loadLocked() error {
 	}
 	for _, file := range files {
 		stored := sessionRecord{parseSession(file.Name()), strings.HasSuffix(file.Name(), revokedSuffix)}
+		isWellFormed := stored.getFileName() == file.Name()
+		// The return of the earlier api_token must not revive the session. Its record lets a page from a file read the refusal.
+		if isWellFormed && !stored.isRevoked && table.hasOtherPrefix(stored) {
+			validPath := table.getPath(stored)
+			stored.isRevoked = true
+			_ = store.RemoveFile(validPath)                                  // The next start repeats it.
+			_ = store.WriteFileAtomically(table.getPath(stored), nil, 0o600) // The revocation holds without this file.
+		}
 		switch index := table.findLocked(stored.id); {
-		case stored.getFileName() != file.Name():
-		case table.hasOtherPrefix(stored): // The return of the earlier api_token must not revive it.
-			_ = store.RemoveFile(table.getPath(stored)) // The next start repeats it.
+		case !isWellFormed:
 		case index < 0:
 			table.records = append(table.records, stored)
 		case stored.isRevoked: // A restored copy of the session's file sorts before this one.
