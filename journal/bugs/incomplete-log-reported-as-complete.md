@@ -13,10 +13,12 @@ The commands also took a failed request for the status for a complete log.
 - A head's own signed time is such evidence, because a later tip is accepted at least 2 s after it.
 - If no successor follows, the node cannot tell an outage of the directories from a partition. Its neighbors then count only after the probes have proven a majority since the successor was due.
   The test for readiness can take half a minute to notice a partition, and at the fault bound the ordinary probes never suffice for a proof, so the node enlarges its batches until it has one.
+- The neighbors do not count while over 11 of the last 32 replies to probes show a later height or another epoch. The first fix lacked this rule, and an independent test of it found that a partition of TCP alone
+  passed the proof, which uses UDP. Liars can only make a node report a catch-up needlessly, and only while no heads arrive.
 - A pause of over 2 s, or a step of the wall clock, discards the evidence.
 
 Readiness and the warning `backlogged` are unchanged, so nothing that a sender does depends on this.
 
 **Cost.** One proof of a majority per node when the checkpoints stop. A desk that is always over 6 s behind always reports a catch-up, and so does one that has seen conflicting checkpoints.
 
-**Tests.** `TestIncompleteLogIsNeverReportedAsComplete` found 7 to 3,900 wrong statuses under each of its four faults before. `TestLogIsReportedAsCompleteWithOrWithoutDirectories` and `TestJoiningDeskReportsNoCompleteLog`.
+**Tests.** `TestIncompleteLogIsNeverReportedAsComplete` found 7 to 3,900 wrong statuses under each of four faults before, and fails for a cut of the links without the rule on replies. `TestLogIsReportedAsCompleteWithOrWithoutDirectories` and `TestJoiningDeskReportsNoCompleteLog`.

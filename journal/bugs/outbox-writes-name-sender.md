@@ -13,7 +13,7 @@ Found by an independent test of anonymity, on real processes. Every release had 
 **Fix.** The times of the writes do not depend on the outbox's content. `scheduleWrite` makes one due at each whole second of network time, at every node. A submission, a cancellation and a closure
 cause a further one, at a moment that only the client knows. The dirty flag, the periodic write of channels, the retry delay and the daemon's timers for concealment and for the rewrite are gone. The node has 8 processors.
 
-**Result.** On a busy host, the same observers named 0 of 20 and 0 of 8 senders, and the metric marked none of three. The check of the modification time assumed a write at each whole minute,
+**Result.** On a busy host, the same observers named 0 of 20 and 0 of 8 senders, and with syncs of 50 ms 1 of 20 and 0 of 8. Guessing names 0.9 and 0.4. The metric marked none of three. The check of the modification time assumed a write at each whole minute,
 so it now marks every desk, idle or not. A copy that compares the sender with the idle desks fails before the fix and passes with it.
 
 **Options that were rejected.**

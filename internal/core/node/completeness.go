@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -13,8 +14,12 @@ import (
 // The node reports a complete log only on present evidence: it has had the network's newest head within
 // follower.StaleTimeout, and its readers see every position of that head.
 
-// markInterval is the least time between two completeness marks.
-const markInterval = 250 * time.Millisecond
+const (
+	// markInterval is the least time between two completeness marks.
+	markInterval = 250 * time.Millisecond
+	// An acceptance takes over half of the relays, and a fifth may lie. maxAheadCount of 32 replies lies between those.
+	maxAheadCount = 11
+)
 
 // completenessMark says that the network had listed only the positions before end at confirmedAt.
 type completenessMark struct {
@@ -35,6 +40,14 @@ type completeness struct {
 	// and completeAt that of the newest one that they see.
 	unsynced             []completenessMark
 	markedAt, completeAt clock.Local
+	// aheadReplies has one bit for each of the latest replies to a survey, which is set if that relay had a head that this node lacked.
+	aheadReplies uint32
+}
+
+func (state *completeness) recordReply(isAhead bool) {
+	if state.aheadReplies <<= 1; isAhead {
+		state.aheadReplies |= 1
+	}
 }
 
 // hasPaused ignores a pause of up to follower.EffectDelay, because no message is both listed and accepted within it.
@@ -77,12 +90,16 @@ func (node *Node) updateCompleteness() {
 
 // confirmHead returns the latest time at which the network is known to have had no newer head than this node's, or 0. The head's own
 // time is one. If no successor follows, the neighbors can only confirm that once the probes have ruled out a partition as the cause.
+// A partition of the links alone lets the probes pass, and shows in their replies.
 func (node *Node) confirmHead() clock.Local {
 	state, now := &node.completeness, node.now.Local
 	if !node.isTimeTrusted() || node.inbox.Chain.HasConflict() {
 		return 0
 	}
 	signedAt := min(node.now.ToLocal(state.head.Time), state.headArrivedAt)
+	if bits.OnesCount32(state.aheadReplies) > maxAheadCount {
+		return signedAt
+	}
 	if overdueAt := max(signedAt.Add(follower.EffectDelay), state.resumedAt); node.prober.GetProvenAt() >= overdueAt {
 		return max(signedAt, node.gossip.GetHeadConfirmedAt())
 	} else if now.Sub(signedAt) > follower.StaleTimeout {

@@ -9,6 +9,8 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/sim"
 	"treecast/internal/testutil/scenariotest"
 )
@@ -56,7 +58,28 @@ func (checker *completenessChecker) TakeActions() node.Actions {
 	return actions
 }
 
-func recordCompleteness(t *testing.T, fault string) (record completenessRecord) {
+// linkCutter drops the frames between the last third of the peers and the others from 10 to 50 s. Packets pass.
+type linkCutter struct {
+	node.Core
+	self   roster.Index
+	isCut  map[wire.LinkID]bool
+	record *completenessRecord
+}
+
+func (cutter linkCutter) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
+	cutter.isCut[link] = peer >= 16 != (cutter.self >= 16)
+	cutter.Core.HandleLinkUp(now, link, peer, isOutbound)
+}
+
+func (cutter linkCutter) HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame) {
+	if !cutter.isCut[link] || cutter.record.now < 10*time.Second || cutter.record.now > 50*time.Second {
+		cutter.Core.HandleFrame(now, link, frame)
+	} else {
+		cutter.HandleLinkDown(now, link)
+	}
+}
+
+func recordCompleteness(t *testing.T, fault string, areLinksCut bool) (record completenessRecord) {
 	plan := scenariotest.ParsePlan(t, `
 		peers = 24
 		cipher_suite = "fast"
@@ -69,6 +92,9 @@ func recordCompleteness(t *testing.T, fault string) (record completenessRecord) 
 		`+fault)
 	setTime := func(now time.Duration) { record.now = now }
 	_, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, AtBarrier: setTime, WrapCore: func(core node.Core, config node.Config) node.Core {
+		if areLinksCut {
+			core = linkCutter{core, config.Self, map[wire.LinkID]bool{}, &record}
+		}
 		return &completenessChecker{core, config.Log, clock.Never, &record}
 	}})
 	if err != nil || len(record.acceptedAt) == 0 {
@@ -78,10 +104,15 @@ func recordCompleteness(t *testing.T, fault string) (record completenessRecord) 
 }
 
 func TestIncompleteLogIsNeverReportedAsComplete(t *testing.T) {
+	// The first tips cross a cut of the links in cells, so that case has channels.
+	faults := map[string]string{"links": "channel_share = 1\nchannel_length = 4"}
 	for _, kind := range []string{"partition", "full_disk", "pause", "suspend"} {
+		faults[kind] = "[[fault]]\nkind = '" + kind + "'\nat_s = 10\nduration_s = 40\nshare = 0.3"
+	}
+	for kind, fault := range faults {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			record := recordCompleteness(t, "[[fault]]\nkind = '"+kind+"'\nat_s = 10\nduration_s = 40\nshare = 0.3")
+			record := recordCompleteness(t, fault, kind == "links")
 			if record.wrongCount > 0 || record.catchingUpCount == 0 {
 				t.Errorf("of %d statuses, %d report a catch-up and %d call an incomplete log complete; expected some and 0", record.statusCount, record.catchingUpCount, record.wrongCount)
 			}
@@ -93,7 +124,7 @@ func TestLogIsReportedAsCompleteWithOrWithoutDirectories(t *testing.T) {
 	for name, fault := range map[string]string{"with": "", "without": "[[fault]]\nkind = 'directory_loss'\nat_s = 20\nduration_s = 35\ncount = 2"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if record := recordCompleteness(t, fault); record.catchingUpCount > record.statusCount/20 {
+			if record := recordCompleteness(t, fault, false); record.catchingUpCount > record.statusCount/20 {
 				t.Errorf("%d of %d statuses report a catch-up; expected at most 5%%", record.catchingUpCount, record.statusCount)
 			}
 		})

@@ -28,12 +28,18 @@ func (node *Node) createSender(config Config, duties *schedule.Schedule, newGene
 	node.wallet = token.NewWallet(config.TokenScheme, config.Roster, newGenerator(), config.TokenStock)
 	node.prober = probe.New(probe.Config{
 		Roster: config.Roster, Self: config.Self, Random: rand.New(newGenerator()),
-		Clock: &node.clock, Output: &node.output, Counters: &node.counters, RecordFloodReport: node.wallet.RecordReport,
+		Clock: &node.clock, Output: &node.output, Counters: &node.counters, RecordSurveyReply: node.recordSurveyReply,
 	}, now)
 	node.issuer = token.NewIssuer(config.TokenScheme, config.Roster, config.UploadMbitPerSecond)
 	node.outbox = outbox.New(outbox.Config{
 		Roster: config.Roster, Self: config.Self, Inbox: node.inbox, Random: newGenerator(), Wallet: node.wallet,
 	}, config.Outbox, now, now.Add(duties.GetMaxReleaseDelay()))
+}
+
+func (node *Node) recordSurveyReply(reply *wire.ProbeReply) {
+	followed := node.inbox.Chain
+	node.wallet.RecordReport(reply.Flood)
+	node.completeness.recordReply(reply.Epoch != followed.Epoch().Digest() || reply.SyncedHeight > followed.Head().Height)
 }
 
 func (node *Node) answerProbe(from roster.Index, probe *wire.Probe) {

@@ -43,8 +43,8 @@ type Config struct {
 	Clock    *clock.Estimator
 	Output   *wire.Output
 	Counters *counter.Set
-	// RecordFloodReport takes that of each reply to a survey.
-	RecordFloodReport func(wire.FloodReport)
+	// RecordSurveyReply takes each reply to a survey.
+	RecordSurveyReply func(*wire.ProbeReply)
 }
 
 // Prober sends and answers probes.
@@ -211,7 +211,7 @@ func (prober *Prober) HandleReply(now clock.Local, from roster.Index, reply *wir
 		open.unanswered = slices.Delete(open.unanswered, index, index+1)
 		if open.countAnswer(answered, IsSameTime(reply.Time.Network, prober.Clock.GetInstant(now).Network)); answered.isSurveyed {
 			prober.Clock.AddSample(sentAt, now, reply.Time)
-			prober.RecordFloodReport(reply.Flood)
+			prober.RecordSurveyReply(reply)
 			prober.recordRoundTrip(now.Sub(sentAt))
 		}
 		if 2*open.answeredCount > open.size {

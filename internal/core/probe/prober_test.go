@@ -24,7 +24,7 @@ func newFixture(t *testing.T) *fixture {
 	}).Roster
 	now := clock.Local(1000 * time.Hour)
 	return &fixture{New(Config{
-		RecordFloodReport: func(wire.FloodReport) {},
+		RecordSurveyReply: func(*wire.ProbeReply) {},
 		Roster:            members, Random: rand.New(rand.NewPCG(1, 1)), Clock: &clock.Estimator{}, Output: &wire.Output{}, Counters: &counter.Set{},
 	}, now), now}
 }
