@@ -320,3 +320,23 @@ func TestInboxKeepsOlderPagesUntilTheUserLeavesThem(t *testing.T) {
 	time.Sleep(2 * time.Second) // four renderings
 	f.checkCount(".tip", 200)
 }
+
+func TestInboxPagesThePinsOfASearch(t *testing.T) {
+	f := startReadingTest(t)
+	f.appendTips("harbor permit")
+	f.openPage()
+	var pins []string
+	for index := range 210 {
+		pins = append(pins, fmt.Sprintf(`{"id":"%064x","tag":"%064[1]x","payload":"cGlu","received_at":"2027-01-01T00:00:00Z"}`, index))
+	}
+	f.proxy.setInterceptor("GET /v1/pins", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_, _ = io.WriteString(writer, `{"messages":[`+strings.Join(pins, ",")+`]}`)
+	})
+	f.submitSearch("harbor")
+	f.waitForText("#tips", "pin")
+	f.waitForText("#tips", "harbor permit")
+	for range 4 {
+		f.activateControl("#show-older")
+	}
+	f.waitForText("#feed-progress", "No more stored tips match")
+}

@@ -14,6 +14,8 @@ export const RENDER_INTERVAL_MS = 500;
 const MAX_RESUME_AGE_MS = 60_000;
 // After a catch-up, the newest entry need not be the log's last, so its cursor is unknown.
 const NEWEST_ENTRY = Symbol();
+// This cursor continues a search with its remaining pins.
+const REMAINING_PINS = Symbol();
 
 const [list, olderButton, laterButton, progress] = ['tips', 'show-older', 'show-later', 'feed-progress'].map(getElement);
 
@@ -233,15 +235,23 @@ class SearchView extends View {
 
   // The matching pins that the log has dropped follow its last page.
   async searchEntries(query) {
+    if (query.until === REMAINING_PINS) return this.appendPins([]);
     const page = await super.searchEntries(query);
     if (!page.next_cursor) {
       const pins = await fetchJSON('GET', '/v1/pins', { query: { match: this.filter.text }, signal: this.controller.signal }).catch(() => undefined);
       this.controller.signal.throwIfAborted();
       this.hasUnreadPins = !pins;
       const pageIDs = new Set([...page.messages, ...this.arrivals, ...this.rows.map((row) => row.entry)].map((entry) => entry.id));
-      page.messages.push(...pins?.messages.filter((pin) => !pageIDs.has(pin.id) && !this.removedIDs.has(pin.id)) ?? []);
+      this.remainingPins = pins?.messages.filter((pin) => !pageIDs.has(pin.id) && !this.removedIDs.has(pin.id)) ?? [];
+      return this.appendPins(page.messages);
     }
     return page;
+  }
+
+  // Returns a page of messages and the next pins. All at once could push the newest matches out of the list.
+  appendPins(messages) {
+    const pins = this.remainingPins.splice(0, PAGE_SIZE);
+    return { messages: [...messages, ...pins], next_cursor: this.remainingPins.length ? REMAINING_PINS : '', remaining_count: this.remainingPins.length };
   }
 
   handleRemovedRows(rows) {
