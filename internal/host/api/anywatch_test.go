@@ -10,3 +10,12 @@ func TestAnyWatchNeedsAWatch(t *testing.T) {
 		t.Errorf("the response is %d %s; expected no cursor that passes the matches of lost watches", response.Code, response.Body)
 	}
 }
+
+func TestWatchReportsTheRemovalOfCountedMatches(t *testing.T) {
+	fixture := newFixture(t, &fakeBackend{})
+	requireNoError(t, fixture.client.PutWatch(t.Context(), "a", "port"))
+	fixture.appendMessages(signTips("port"))
+	fixture.checkNewCounts(t, false, 1)
+	fixture.removeAllEntries()
+	fixture.checkNewCounts(t, true, 1)
+}

@@ -159,6 +159,11 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 		err = cmp.Or(err, ctx.Err())
 	}
 	for _, watch := range watches {
+		if err == nil && watch.newCount > 0 && !watch.hasGap { // Retention may have removed matches since they were counted.
+			var entries []store.Entry
+			entries, _, err = table.storage.ReadEntries(watch.SeenCursor, 1)
+			watch.hasGap = len(entries) > 0 && entries[0].Gap != nil && entries[0].Gap.Reason == store.GapRetention
+		}
 		list.Watches = append(list.Watches, client.Watch{
 			Name: watch.Name, Query: watch.Query, SeenCursor: watch.SeenCursor, NewCount: watch.newCount, HasGap: watch.hasGap,
 		})
