@@ -226,17 +226,19 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	// Event sources stop first, then the outbox writer, and the API last, so that
 	// every waiting submitter learns whether its broadcast was stored. The erasure follows
 	// the last response.
-	if failure.Err() == nil { // a core that has panicked is in an unknown state
-		daemon.driver.runEvent(func(clock.Local) { daemon.driver.core.RequestOutboxWrite() })
-	}
 	backend.close()
 	stopLoop()
+	hasFailed := failure.Err() != nil
+	if !hasFailed { // a core that has panicked is in an unknown state
+		daemon.driver.runEvent(func(clock.Local) { daemon.driver.core.RequestOutboxWrite() })
+	}
 	stopUpdater()
 	stopRotator()
 	stopDiagnoser()
 	stopObserver()
 	stopKeyRefusals()
 	stopOutboxWriter()
+	daemon.outboxWriter.isOutdated = daemon.outboxWriter.isOutdated || hasFailed
 	daemon.transport.Close()
 	stopAPIServer()
 	return errors.Join(context.Cause(failure), daemon.outboxWriter.finish())

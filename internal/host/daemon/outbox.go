@@ -36,6 +36,8 @@ type outboxWriter struct {
 	// it is the one that the core is waiting for.
 	stored           *outbox.Snapshot
 	isOutcomeUnknown bool
+	// isOutdated: the core has a later state than stored, in which a broadcast may have left.
+	isOutdated bool
 	// sealedCount is the number of sealed receipts, padding included, that this process has last stored.
 	sealedCount int
 	// rewriteRequests carries the channels that await the result of a further write.
@@ -131,7 +133,7 @@ func (writer *outboxWriter) storeSnapshot(snapshot *outbox.Snapshot) {
 	if writer.isOutcomeUnknown = errors.Is(err, store.ErrOutcomeUnknown); err == nil || writer.isOutcomeUnknown {
 		writer.stored = snapshot
 	}
-	if !writer.isOutcomeUnknown {
+	if writer.isOutdated = err != nil; !writer.isOutcomeUnknown {
 		writer.reportWrite(err == nil)
 	}
 }
@@ -164,7 +166,7 @@ func (writer *outboxWriter) beginWrite(snapshot *outbox.Snapshot, isLast bool, p
 		return exists && (isLast || writer.writtenAt.Sub(reportedAt) >= concealDelay)
 	}, padding)
 	writer.mutex.Unlock()
-	concealed.IsFromCleanStop = isLast
+	concealed.IsFromCleanStop = isLast && !writer.isOutdated
 	return concealed
 }
 
