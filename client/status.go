@@ -134,7 +134,7 @@ type ChainStatus struct {
 	Directories []uint32 `json:"directories"`
 	// IsLeader: this node is the directory that leads the others.
 	IsLeader bool `json:"is_leader"`
-	// IsFresh: new checkpoints arrive. Otherwise broadcasts are delivered, but stay pending.
+	// IsFresh: new checkpoints arrive. Otherwise broadcasts stay pending, and a channel's later ones are not delivered.
 	IsFresh bool `json:"is_fresh"`
 	// Height and Time are those of the newest checkpoint. Most relays have synced every message up to ReplicatedHeight.
 	Height           uint64    `json:"height"`

@@ -19,7 +19,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No new checkpoint arrives, so tips are delivered but stay pending. "treecast operator directories" shows why.
+          summary: No new checkpoint arrives, so tips stay pending and channels pause. "treecast operator directories" shows why.
       - alert: TreecastCheckpointConflict
         expr: treecast_operator_checkpoint_conflict == 1
         labels: {severity: critical}

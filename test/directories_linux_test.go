@@ -267,11 +267,20 @@ func TestSingleTipsAreDeliveredButPendingWithoutDirectories(t *testing.T) {
 	cluster := startLoadedCluster(t, 14)
 	cluster.killNodes(0, 1, 2, 3)
 	killedAt := time.Now()
-	time.Sleep(follower.StaleTimeout)
+	time.Sleep(follower.EffectDelay) // A tip that has left before the kill has its receipt by then.
+	listable, _ := cluster.getProgress()
+	time.Sleep(follower.StaleTimeout - follower.EffectDelay)
 	cluster.stopLoad()
 	time.Sleep(follower.EffectDelay)
 	for _, node := range cluster.Nodes[4:] {
 		waitUntil(cluster.ctx, t, fmt.Sprintf("node %d has every single tip", node.Index), func() bool { return cluster.hasSingleTips(node) })
+	}
+	for _, node := range cluster.Nodes[4:] {
+		messages, err := node.WaitForMessages(cluster.ctx, 1)
+		checkNoError(t, err)
+		if slices.ContainsFunc(messages, func(entry client.Entry) bool { return entry.Sequence > 1 && listable[entry.ID] == "" }) {
+			t.Fatalf("node %d has delivered a successor that was stored without directories", node.Index)
+		}
 	}
 	if cluster.hasAcceptedTipFrom(killedAt) {
 		t.Fatal("a tip was accepted without directories")

@@ -9,6 +9,8 @@
 **Fix.** `catching_up` is true while most outbound links have an offer that has waited for 4 s. It also is during an outage in which the node has discarded an offer that most of them made. The outbox does not read that
 condition, so a budget changes no retry. Offers [no longer await buffer room](unlisted-successor-reorders-channel.md) while checkpoints are missing.
 
+**Failed attempt.** The first fix kept only the time of the last discard. An independent test showed that a desk then reported `catching_up` for the whole outage, although new links had supplied those tips. It now keeps their IDs.
+
 **Not changed.** The omitted tips are delivered or skipped only after the directories' return, because an unlisted tip's offer has no full ID for a skip. That backlog's checkpoints arrive as heads, which the budget does not limit.
 
-**Test.** `TestDeskWithABudgetReportsWhatItLacksWhileTheDirectoriesAreDown`.
+**Tests.** `TestDeskWithABudgetReportsWhatItLacksWhileTheDirectoriesAreDown` and `TestDiscardedOfferIsLackingUntilItArrivesOrIsListed`.

@@ -95,4 +95,5 @@ func checkDeliveryOnReturn(directories, readers Group, waiting Tips) {
 	launchedAt := time.Now()
 	readers.WaitForTips(deliveryTimeout, waiting...)
 	network.Logf("%d tips were delivered %.1f s after the directories' start", len(waiting), time.Since(launchedAt).Seconds())
+	network.WaitUntilBacklogAccepted(deliveryTimeout-time.Since(launchedAt), waiting...)
 }

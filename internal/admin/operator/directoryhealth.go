@@ -59,7 +59,7 @@ func (server *server) surveyDirectories(ctx context.Context, getStatus func() no
 
 // ListWarnings returns the problems of the set.
 func (set DirectorySet) ListWarnings() (warnings []client.Warning) {
-	const appoint, pending = `"treecast operator directories appoint`, "tips are delivered but stay pending"
+	const appoint, pending = `"treecast operator directories appoint`, "tips stay pending and channels pause"
 	warn := func(isActive bool, code, format string, arguments ...any) {
 		if isActive {
 			warnings = append(warnings, client.Warning{Code: code, Message: fmt.Sprintf(format, arguments...)})

@@ -220,23 +220,48 @@ func TestReturningPeerSkipsTheReplicatedCheckpointsOfAPeak(t *testing.T) {
 	n.assertLogEnds(n.peers, (maxHeadLag+8)*listedCount)
 }
 
-// Only peer 0 has the second channel, which every other peer has refused with a full buffer.
-func TestReturningDirectoryListsABacklogOfSuccessorsThatExceedsItsMemory(t *testing.T) {
-	n := newNetwork(t)
-	filling, refused := n.signChain(4097), n.signChain(1903)
-	n.isChainStopped = true
-	n.cutOff(n.peers[0])
-	n.release(n.peers[0], refused...)
-	for _, leaf := range n.peers[1:] {
-		n.release(leaf, filling...)
+// assertChannels requires each peer's log to have exactly these channels, each in its order.
+func (n *network) assertChannels(channels ...[]*message.Message) {
+	n.t.Helper()
+	n.assertLogEnds(n.peers, len(slices.Concat(channels...)))
+	for _, checked := range n.peers {
+		delivered := map[message.Tag][]*message.Message{}
+		for position := range checked.log.End() {
+			if next := checked.log.GetMessage(position); next != nil {
+				delivered[next.Tag()] = append(delivered[next.Tag()], next)
+			}
+		}
+		for index, expected := range channels {
+			if !slices.Equal(delivered[expected[0].Tag()], expected) {
+				n.t.Fatalf("peer %d has other messages of channel %d, or another order", checked.Self, index)
+			}
+		}
 	}
-	n.run(10 * time.Second)
-	n.peers[0].isCutOff = false
-	n.run(30 * time.Second)
-	n.assertLogEnds(n.peers, 2)
-	n.isChainStopped = false
-	n.run(15 * time.Second)
-	n.assertLogEnds(n.peers, len(filling)+len(refused))
+}
+
+// Only peer 0 has the second channel, which the others have refused with a full buffer. The directory returns to both.
+func TestReturningDirectoryListsABacklogOfSuccessorsThatExceedsItsMemory(t *testing.T) {
+	for _, isDirectoryCutOff := range []bool{false, true} {
+		n := newNetwork(t)
+		filling, refused := n.signChain(4097), n.signChain(1903)
+		n.isChainStopped = true
+		if n.cutOff(n.peers[0]); isDirectoryCutOff {
+			n.cutOff(n.getDirectory())
+		}
+		n.release(n.peers[0], refused...)
+		for _, leaf := range n.peers[1 : len(n.peers)-1] {
+			n.release(leaf, filling...)
+		}
+		n.run(10 * time.Second)
+		n.peers[0].isCutOff = false
+		n.run(30 * time.Second)
+		n.getDirectory().isCutOff = false
+		n.run(8 * time.Second)
+		n.assertLogEnds(n.peers, 2)
+		n.isChainStopped = false
+		n.run(15 * time.Second)
+		n.assertChannels(filling, refused)
+	}
 }
 
 func TestOrphansThatFillTheMemoryDelayOtherMessagesOnlyOnce(t *testing.T) {

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"maps"
 	"math/bits"
 
 	"treecast/internal/core/follower"
@@ -22,8 +23,8 @@ type declinedOffers struct {
 	spread recent.Map[message.ShortID, spreadOffer]
 	// tokenKeyCount counts the changes of the token key.
 	tokenKeyCount uint16
-	// discardedAt is when a link last gave up its offer of a message in spread.
-	discardedAt clock.Local
+	// discardedAt has the messages in spread whose offer a link has given up, until they arrive or a head can have listed them.
+	discardedAt map[message.ShortID]clock.Local
 }
 
 type spreadOffer struct {
@@ -37,6 +38,7 @@ type spreadOffer struct {
 
 func newDeclinedOffers() (declined declinedOffers) {
 	declined.holderBits.Capacity, declined.spread.Capacity = tallyCapacity, maxPooledCount/2
+	declined.discardedAt = map[message.ShortID]clock.Local{}
 	return declined
 }
 
@@ -58,15 +60,23 @@ func (inbox *Inbox) DeclineOffer(key message.Key, hasToken bool, holderBit uint6
 
 // DiscardOffer follows DeclineOffer if the node will not request the message before its listing.
 func (inbox *Inbox) DiscardOffer(short message.ShortID) {
-	if inbox.isDeclinedSpread(short) {
-		inbox.declined.discardedAt = inbox.now.Local
+	if inbox.isDeclinedSpread(short) && len(inbox.declined.discardedAt) < maxPooledCount/2 {
+		inbox.declined.discardedAt[short] = inbox.now.Local
 	}
 }
 
 // LacksUnlisted reports whether the directories have stopped before they could list a discarded message. It is neither delivered nor skipped until they return.
 func (inbox *Inbox) LacksUnlisted(now clock.Local) bool {
-	discardedAt := inbox.declined.discardedAt
-	return discardedAt != 0 && !inbox.Chain.IsFresh(now) && inbox.pool.headArrivedAt.Sub(discardedAt) < follower.EffectDelay
+	return len(inbox.declined.discardedAt) > 0 && !inbox.Chain.IsFresh(now)
+}
+
+// expireDiscarded follows a new head. The directories list a message that has spread within follower.EffectDelay.
+func (inbox *Inbox) expireDiscarded(head *chain.Checkpoint) {
+	discarded := inbox.declined.discardedAt
+	maps.DeleteFunc(discarded, func(_ message.ShortID, at clock.Local) bool { return inbox.now.Local.Sub(at) >= follower.EffectDelay })
+	for index := 0; index < len(head.Listings) && len(discarded) > 0; index++ {
+		delete(discarded, inbox.getShortID(head.Listings[index].ID))
+	}
 }
 
 func (inbox *Inbox) isDeclinedSpread(short message.ShortID) bool {

@@ -160,6 +160,7 @@ func (inbox *Inbox) Add(now clock.Instant, added *message.Message) Result {
 		return ResultRefused
 	}
 	key := inbox.GetKey(added.Fingerprint())
+	delete(inbox.declined.discardedAt, key.Short)
 	if listed := inbox.slots.byShort[key.Short]; listed != nil {
 		return inbox.fillSlot(listed, added)
 	}
@@ -187,7 +188,7 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 		return err
 	case result == follower.ResultHead:
 		inbox.Counters.Increment(counter.CheckpointReceived)
-		if inbox.pool.headArrivedAt = now.Local; !wasFresh {
+		if inbox.expireDiscarded(checkpoint); !wasFresh {
 			inbox.pool.resumedAt = now.Local
 		}
 		inbox.recordHead(checkpoint, previousEnd)

@@ -108,6 +108,7 @@ func TestOrphanStaysPooledOnlyWithItsPredecessor(t *testing.T) {
 		t.Error("an orphan that was set aside is pooled or downloaded again")
 	}
 	d.run(11 * time.Second)
+	d.assertLog(messages[0])
 	d.list(messages...)
 	d.assertLog(messages...)
 }

@@ -51,10 +51,10 @@ type pool struct {
 	stalledCount int
 	// headCount is the number of heads that this process has applied.
 	headCount uint32
-	// resumedAt is the arrival of the first head since the chain was last stale, and headArrivedAt that of the latest.
-	resumedAt, headArrivedAt clock.Local
-	refusedAt                recent.Map[message.Key, clock.Local]
-	areTokensEnforced        bool
+	// resumedAt is the arrival of the first head since the chain was last stale.
+	resumedAt         clock.Local
+	refusedAt         recent.Map[message.Key, clock.Local]
+	areTokensEnforced bool
 	// tokenModulus is that of the key under which the entries' tokens are valid.
 	tokenModulus [message.IssuerSignatureSize]byte
 }

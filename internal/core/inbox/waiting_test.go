@@ -29,6 +29,35 @@ func TestSuccessorsAndRenewalsAwaitTheirListingThroughoutAnOutage(t *testing.T) 
 	d.assertLog(append(channel, renewed...)...)
 }
 
+func TestEarlyDeliveryIsStillOfferedAfterACrashAndADay(t *testing.T) {
+	d := newDesk(t)
+	singles := d.signSingles(3, 1)
+	d.add(singles...)
+	d.run(11 * time.Second)
+	d.crash()
+	if d.run(26 * time.Hour); d.CountPooled() != len(singles) {
+		t.Fatalf("%d messages are still offered; expected %d", d.CountPooled(), len(singles))
+	}
+	d.list(singles...)
+	d.assertLog(singles...)
+}
+
+func TestDiscardedOfferIsLackingUntilItArrivesOrIsListed(t *testing.T) {
+	d := newDesk(t)
+	messages := d.signSingles(2, 1)
+	for _, declined := range messages {
+		key := d.GetKey(declined.Fingerprint())
+		d.DeclineOffer(key, false, 1, 1)
+		d.DiscardOffer(key.Short)
+	}
+	d.list(messages[0])
+	d.run(time.Minute)
+	wasLacking := d.LacksUnlisted(d.now.Local)
+	if d.add(messages[1]); !wasLacking || d.LacksUnlisted(d.now.Local) {
+		t.Errorf("LacksUnlisted is %t before the arrival, and %t after it; expected true and false", wasLacking, d.LacksUnlisted(d.now.Local))
+	}
+}
+
 func TestSequencesOfATagDoNotFallWithoutAVerdict(t *testing.T) {
 	d := newDesk(t)
 	channel := d.newChannel()

@@ -197,7 +197,7 @@ type ChainStatus struct {
 	Unreplicated []*chain.Checkpoint
 	// HasConflict: the epoch's directories have signed two different chains.
 	HasConflict bool
-	// IsFresh: new checkpoints arrive. Otherwise broadcasts are delivered, but stay pending.
+	// IsFresh: new checkpoints arrive. Otherwise broadcasts stay pending, and a channel's later ones are not delivered.
 	IsFresh bool
 	// MissingCount listed messages are neither delivered here nor in a gap.
 	MissingCount uint64

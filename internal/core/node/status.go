@@ -113,7 +113,7 @@ func (node *Node) getChainStatus(now clock.Local) ChainStatus {
 
 // listChainWarnings says what delays acceptance or delivery at a node that is ready.
 func (node *Node) listChainWarnings(status *Status) (warnings []Warning) {
-	const consequence = "; tips are still delivered, but stay pending"
+	const consequence = "; tips stay pending, and a channel's later tips are not delivered"
 	switch chain := &status.Chain; {
 	case chain.Epoch == nil:
 		warnings = append(warnings, Warning{"no_checkpoints", "the operator has not appointed the directories yet" + consequence})

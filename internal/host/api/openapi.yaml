@@ -601,7 +601,7 @@ components:
             epoch: {type: integer, description: "The number of the newest appointment of directories, or 0."}
             directories: {type: array, items: {type: integer}, description: Their member indexes.}
             is_leader: {type: boolean, description: This node is the directory that leads the others.}
-            is_fresh: {type: boolean, description: "New checkpoints arrive. Otherwise broadcasts are delivered, but stay pending."}
+            is_fresh: {type: boolean, description: "New checkpoints arrive. Otherwise broadcasts stay pending, and a channel's later ones are not delivered."}
             height: {type: integer, description: That of the newest checkpoint.}
             time: {type: string, format: date-time, description: That of the newest checkpoint.}
             replicated_height: {type: integer, description: Most relays have synced every message up to this height.}
