@@ -22,4 +22,7 @@ the retry delay is minutes long, and successors wait behind them.
 
 Listing pairs whole would improve only those 500 s. The monitor needs evidence that does not depend on the median debt, such as the losses of each edge.
 
+Later changes of the core moved those runs, and none of the seeds 42 to 97 then had a pending tip after 20 minutes. The schedule now allows 90 s.
+Of 16 seeds, one exceeds that, and none does if the colluders only drop.
+
 Expected failure: `TestOpenSchedulesKeepThePromises`.
