@@ -13,8 +13,8 @@ The commands also took a failed request for the status for a complete log.
 - A head's own signed time is such evidence, because a later tip is accepted at least 2 s after it.
 - If no successor follows, the node cannot tell an outage of the directories from a partition. Its neighbors then count only after the probes have proven a majority since the successor was due.
   The test for readiness can take half a minute to notice a partition, and at the fault bound the ordinary probes never suffice for a proof, so the node enlarges its batches until it has one.
-- The neighbors do not count while over 11 of the last 32 replies to probes show a later height or another epoch. The first fix lacked this rule, and an independent test of it found that a partition of TCP alone
-  passed the proof, which uses UDP. Liars can only make a node report a catch-up needlessly, and only while no heads arrive.
+- The neighbors do not count while over about a third of the replies to probes show a later height or another epoch. The first fix lacked this rule, and an independent test of it found that a partition of TCP alone
+  passed the proof, which uses UDP. A window of 32 replies then dipped by chance with 9 of 21 relays cut off, so a capped score replaced it. Liars can only make a node report a catch-up needlessly, and only while no heads arrive.
 - A pause of over 2 s, or a step of the wall clock, discards the evidence.
 
 Readiness and the warning `backlogged` are unchanged, so nothing that a sender does depends on this.

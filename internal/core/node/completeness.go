@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -17,8 +16,10 @@ import (
 const (
 	// markInterval is the least time between two completeness marks.
 	markInterval = 250 * time.Millisecond
-	// An acceptance takes over half of the relays, and a fifth may lie. maxAheadCount of 32 replies lies between those.
-	maxAheadCount = 11
+	// An acceptance takes over half of the relays, and a fifth may lie. With these steps, the score of the replies
+	// rises if over 5 in 14 are ahead. The cap is so far above the threshold that chance does not take it back below.
+	aheadStep, levelStep          = 9, -5
+	aheadThreshold, maxAheadScore = 45, 216
 )
 
 // completenessMark says that the network had listed only the positions before end at confirmedAt.
@@ -40,14 +41,16 @@ type completeness struct {
 	// and completeAt that of the newest one that they see.
 	unsynced             []completenessMark
 	markedAt, completeAt clock.Local
-	// aheadReplies has one bit for each of the latest replies to a survey, which is set if that relay had a head that this node lacked.
-	aheadReplies uint32
+	// aheadScore rises with each reply to a survey from a relay with a head that this node lacks.
+	aheadScore int
 }
 
 func (state *completeness) recordReply(isAhead bool) {
-	if state.aheadReplies <<= 1; isAhead {
-		state.aheadReplies |= 1
+	step := levelStep
+	if isAhead {
+		step = aheadStep
 	}
+	state.aheadScore = min(max(state.aheadScore+step, 0), maxAheadScore)
 }
 
 // hasPaused ignores a pause of up to follower.EffectDelay, because no message is both listed and accepted within it.
@@ -97,7 +100,7 @@ func (node *Node) confirmHead() clock.Local {
 		return 0
 	}
 	signedAt := min(node.now.ToLocal(state.head.Time), state.headArrivedAt)
-	if bits.OnesCount32(state.aheadReplies) > maxAheadCount {
+	if state.aheadScore >= aheadThreshold {
 		return signedAt
 	}
 	if overdueAt := max(signedAt.Add(follower.EffectDelay), state.resumedAt); node.prober.GetProvenAt() >= overdueAt {

@@ -58,7 +58,7 @@ func (checker *completenessChecker) TakeActions() node.Actions {
 	return actions
 }
 
-// linkCutter drops the frames between the last third of the peers and the others from 10 to 50 s. Packets pass.
+// linkCutter drops the frames between the last 11 of the 24 peers and the others from 10 to 50 s. Packets pass.
 type linkCutter struct {
 	node.Core
 	self   roster.Index
@@ -67,7 +67,7 @@ type linkCutter struct {
 }
 
 func (cutter linkCutter) HandleLinkUp(now clock.Local, link wire.LinkID, peer roster.Index, isOutbound bool) {
-	cutter.isCut[link] = peer >= 16 != (cutter.self >= 16)
+	cutter.isCut[link] = peer >= 13 != (cutter.self >= 13)
 	cutter.Core.HandleLinkUp(now, link, peer, isOutbound)
 }
 
