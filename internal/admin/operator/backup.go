@@ -179,6 +179,7 @@ func (registry *registry) markRestored() error {
 	}
 	registry.IsRestored, registry.IsAlone, registry.Listing.IsRecovered = true, false, false
 	registry.RestoredRevision, registry.NeedsSerialGap = registry.Revision, registry.Serial != 0
+	registry.NewlySetNames = nil
 	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {
 		// Revoke cancels invitations, so this one is later, and the desk may be a member by now.

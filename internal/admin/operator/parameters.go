@@ -168,9 +168,14 @@ func (operator *Operator) SetParameters(changes []Override) error {
 		if err != nil {
 			return err
 		}
+		published, err := operator.findNewestRoster()
+		if err != nil {
+			return err
+		}
 		for _, change := range changes {
-			if registry.Overrides = slices.DeleteFunc(registry.Overrides, change.hasSameName); change.Value != defaultValue {
-				registry.Overrides = append(registry.Overrides, change)
+			registry.Overrides = replaceOverride(registry.Overrides, change)
+			if registry.IsRestored || registry.lacksRoster(published) {
+				registry.NewlySetNames = append(registry.NewlySetNames, change.Name)
 			}
 		}
 		activeCount, relayCount := countMembers(members)
@@ -181,8 +186,7 @@ func (operator *Operator) SetParameters(changes []Override) error {
 		if err := checkNotLowered(changes, parameters); err != nil {
 			return err
 		}
-		published, err := operator.findNewestRoster()
-		if err == nil && published != nil {
+		if published != nil {
 			err = roster.CheckParameterChange(published.Parameters, parameters)
 		}
 		if err != nil {
@@ -209,6 +213,10 @@ func checkNotLowered(changes []Override, resolved roster.Parameters) error {
 	if resolved.MergeLayer != 0 && int(requested.MinCopyCount) > resolved.GetMinCopyCount() {
 		return fmt.Errorf("min_copy_count is %d; fanout %s permits at most %d, because a sender uploads at most %d copies per attempt",
 			requested.MinCopyCount, resolved.Fanout, resolved.GetMinCopyCount(), resolved.Fanout.BranchingFactor())
+	}
+	if limit := uint64(resolved.MessageLifetimeHours) * 3600; uint64(requested.HistoryS) > limit {
+		return fmt.Errorf("history_s is %d; expected at most %d, because message_lifetime_hours is %d",
+			requested.HistoryS, limit, resolved.MessageLifetimeHours)
 	}
 	if requested.FaultBound > maxFaultBound {
 		return fmt.Errorf("fault_bound is %v; expected at most %v, because tips are rarely accepted while more relays are unreachable",

@@ -39,6 +39,8 @@ type Recovery struct {
 	RevokedNames []string
 	// ReleasedNames are the desks that have lost their index, because the roster may list another desk there.
 	ReleasedNames []string
+	// ChangedOverrides are the changes by which the next roster keeps parameters of the merged one.
+	ChangedOverrides []Override
 	// LacksRelays: no roster can be signed until more desks relay.
 	LacksRelays bool
 	// NeedsSigningKey: the network has retired the registry's signing key.
@@ -124,7 +126,7 @@ func (operator *Operator) checkIsRecovered(registry *registry, consequence strin
 
 // Recover lets a registry continue after it was restored, or after the network got a
 // roster that it did not sign. The caller ensures that the directory node has the
-// network's present roster. Recover adopts that roster's members, unless isUndo is set
+// network's present roster. Recover adopts that roster's members and parameters, unless isUndo is set
 // or this registry has held and retired the key that signed it.
 func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 	newest, err := operator.findNewestRoster()
@@ -236,11 +238,11 @@ func (operator *Operator) ConfirmNoNetwork() error {
 		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
 		}
-		if registry.IsRestored {
-			registry.Listing.markRecovered()
-		} else if registry.Listing.IsSuperseded {
+		// No roster is merged here, so the registry still follows only its own versions.
+		if registry.Listing.IsSuperseded {
 			return errSuperseded
 		}
+		registry.Listing.IsDue = registry.Listing.IsDue || registry.IsRestored
 		registry.IsRestored, registry.IsAlone = false, registry.Serial != 0
 		registry.AloneExpiry = time.Now().Add(NoNetworkLifetime).UTC()
 		return nil
@@ -261,7 +263,7 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 
 // mergeMembers gives each index of newest a desk, and moves the registry to its serial.
 func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (Recovery, error) {
-	recovery := Recovery{Serial: newest.Serial, IsAdopted: isAdopted}
+	recovery := Recovery{Serial: newest.Serial, IsAdopted: isAdopted, ChangedOverrides: registry.mergeParameters(newest, isAdopted)}
 	if isAdopted {
 		var err error
 		if recovery.ReleasedNames, err = registry.releaseContestedIndexes(newest); err != nil {

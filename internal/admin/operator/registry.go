@@ -94,6 +94,8 @@ type Network struct {
 	FirstUnspreadIndex roster.Index `json:"first_unspread_index,omitempty"`
 	// Overrides are the parameters that do not follow the defaults.
 	Overrides []Override `json:"overrides"`
+	// NewlySetNames are the parameters that were set while the registry awaited Recover, which keeps their values.
+	NewlySetNames []string `json:"newly_set_names,omitempty"`
 	// CheckedOverrides is digestOverrides at the last time that they passed checkAnonymity.
 	CheckedOverrides string `json:"checked_overrides,omitempty"`
 }

@@ -107,6 +107,9 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 		fmt.Printf("Undid roster %d, and revoked the %d members that it added. %s\n",
 			recovery.Serial, recovery.AddedCount, publicationNote)
 	}
+	for _, override := range recovery.ChangedOverrides {
+		fmt.Printf("Kept the roster's %s=%s.\n", override.Name, override.Value)
+	}
 	fmt.Println("Next:")
 	if recovery.NeedsSigningKey {
 		fmt.Println(`  - Run "treecast operator rotate-signing-key". The network has a signing key that this state has not retired.`)
