@@ -21,7 +21,10 @@ const (
 	// maxVersionCount earlier versions are kept, because a new epoch can start from one of them.
 	maxVersionCount = 64
 	// listingTimeout exceeds an election among the directories.
-	listingTimeout      = 5 * time.Second
+	listingTimeout = 5 * time.Second
+	// proposalTimeout covers an election and the exchanges that propose and confirm a version. Each
+	// lasts until a call's timeout if one directory is silent and the others have yet to agree.
+	proposalTimeout     = 3 * listingTimeout
 	listingPollInterval = 25 * time.Millisecond
 )
 
@@ -151,7 +154,7 @@ func (server *server) listChanges(state *publication, isRosterWaiting bool) (err
 func (server *server) proposeVersions(state *publication, mayRetry bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), listingTimeout)
 	defer cancel()
-	network := *server.operator.loadedNetwork.Load()
+	network, head := *server.operator.loadedNetwork.Load(), server.monitor.getContact().chain.listed
 	if network.Serial > network.Delegation.MaxSerial {
 		return errKeyRetired
 	}
@@ -160,18 +163,24 @@ func (server *server) proposeVersions(state *publication, mayRetry bool) error {
 	if err != nil && network.getRetiredEnd() == 0 {
 		return err
 	}
+	if err == nil {
+		ctx, cancel = context.WithTimeout(context.Background(), proposalTimeout)
+		defer cancel()
+	}
 	for hasAllChanges := !network.Listing.IsDue; listed != network.Listing.getLast() || !hasAllChanges; {
 		if err := server.checkCanFollow(listed); err != nil {
 			return err
 		}
 		// An unlisted version is proposed again, so that an outage evicts no listed one.
-		if last := network.Listing.getLast(); listed == last || last.Serial < max(listed.Serial, network.getRetiredEnd()) || network.Listing.IsRecovered && !hasAllChanges {
+		last := network.Listing.getLast()
+		if listed == last || last.Serial < max(listed.Serial, network.getRetiredEnd()) ||
+			network.Listing.IsRecovered && (!hasAllChanges || !slices.Contains(network.Listing.Versions, listed)) {
 			if network, err = server.operator.addVersion(listed); err != nil {
 				return err
 			}
 			hasAllChanges = true
 		} else if wait.Sleep(ctx, listingPollInterval) != nil {
-			return fmt.Errorf("%w within %v", appointment.ErrNoQuorum, listingTimeout)
+			return fmt.Errorf("%w before the timeout", appointment.ErrNoQuorum)
 		}
 		change := chain.SignRegistryChange(network.getSigner(), listed, network.Listing.getLast(), network.getRetiredEnd())
 		if applied, err := server.exchangeRegistry(ctx, state.newCaller(), server.monitor.getContact().chain.epoch, change); err == nil {
@@ -179,7 +188,7 @@ func (server *server) proposeVersions(state *publication, mayRetry bool) error {
 		}
 	}
 	state.listed = listed
-	return server.operator.finishRecovery(network)
+	return server.operator.finishRecovery(network, head)
 }
 
 // getRetiredEnd returns chain.RegistryChange.RetiredEnd.
@@ -222,13 +231,16 @@ func (operator *Operator) addVersion(listed chain.RegistryVersion) (network Netw
 	return network, err
 }
 
-// finishRecovery follows the listing of listed's last version.
-func (operator *Operator) finishRecovery(listed Network) error {
+// finishRecovery follows the listing of listed's last version. The directory node's head had earlierHead before that, and may still.
+func (operator *Operator) finishRecovery(listed Network, earlierHead chain.RegistryVersion) error {
 	if !listed.Listing.IsRecovered {
 		return nil
 	}
 	return operator.update(func(registry *registry) error {
-		registry.Listing.IsRecovered = false
+		listing := &registry.Listing
+		if listing.IsRecovered = false; !listing.canFollow(earlierHead) {
+			listing.Versions = slices.Insert(listing.Versions, max(len(listing.Versions)-1, 0), earlierHead)
+		}
 		registry.JoinCount++
 		return nil
 	})

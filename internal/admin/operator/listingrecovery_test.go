@@ -1,0 +1,62 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"treecast/internal/admin/appointment"
+	"treecast/internal/format/chain"
+	"treecast/internal/host/wait"
+)
+
+func TestNoNetworkConfirmationOfABackupUndoesNoListedRevocation(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		mock, service := startMockChain(f)
+		restored := f.restoreBackup()
+		checkNoError(t, errors.Join(f.Revoke([]string{"0"}), restored.ConfirmNoNetwork()))
+		checkPublication(t, service, 2, nil)
+		service = mock.createServer(restored)
+		checkPublication(t, service, 1, errSuperseded)
+
+		restored.recoverFrom(f)
+		if next := restored.requestRoster(service); next.Serial <= 2 || next.IsActive(1) {
+			t.Errorf("after the recovery, roster %d has the revoked desk: %t", next.Serial, next.IsActive(1))
+		}
+	})
+}
+
+func TestRecoveryWithoutAQuorumRecordsTheVersionThatItFollows(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		mock, service := startMockChain(f)
+		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+		checkPublication(t, service, serialsPerSigningKey, nil)
+		restored := f.restoreBackup()
+		f.requestRoster(service)
+		predecessor := mock.listed
+		restored.recoverFrom(f)
+		service, mock.isUnreachable = mock.createServer(restored), true
+		service.pollRegistry()
+		mock.isUnreachable = false
+		restored.requestRoster(service)
+		checkNoError(t, service.checkCanFollow(predecessor))
+	})
+}
+
+func TestRosterIsPublishedWhileEachExchangeAwaitsASilentDirectory(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		mock, service := startMockChain(f)
+		service.exchangeRegistry = func(ctx context.Context, caller appointment.Caller, epoch *chain.Epoch, change *chain.RegistryChange) (chain.RegistryVersion, error) {
+			// The live directories disagree in the exchange that applies a change.
+			previous := mock.listed
+			listed, err := mock.exchangeRegistry(ctx, caller, epoch, change)
+			if wait.Sleep(ctx, 3*time.Second) != nil || listed != previous {
+				return chain.RegistryVersion{}, appointment.ErrNoQuorum
+			}
+			return listed, err
+		}
+		checkNoError(t, f.Revoke([]string{"0"}))
+		checkPublication(t, service, 2, nil)
+	})
+}
