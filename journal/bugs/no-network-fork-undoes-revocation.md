@@ -1,4 +1,4 @@
-# A partitioned host that uses a new signing key can undo its standby's revocations
+# Open: false confirmations on a partitioned host can undo its standby's revocations
 
 **Found by** a review of the [gap of serials](equal-serial-undoes-revocation.md), and then shown on real processes.
 
@@ -15,14 +15,21 @@ Before it, `TestChainOrdersTheOperator/PartitionedHostUndoesNoRevocation` ended 
 **Second fix.** A single directory is its own quorum, so the members check the confirmation. After `--no-network`, a new key's rosters name the old key's later serials as unknown, until most relays have taken one.
 A member with the standby's roster refuses them. The standby then warns `roster_unknown`, and needs `recover --roster` with the returning relay's rosters and then a new key, which keeps its revocations.
 
-**Not promised, with a single directory.** That host sees a majority if it signs within 4 s of the cut, or has revoked the other side as lost. Replace the standby by a thief with a copy of the registry. Members then receive the same
-rosters with the same signatures, and `rotate-signing-key` promises that the new key's roster replaces the thief's. So no rule at the members serves both cases. Repeated or further false confirmations defeat the gap likewise.
+**Third fix.** That host still sees a majority if it signs within 4 s of the cut. Members cannot tell its standby from a thief with a copy of the registry, but the operator can.
+So with a single directory, every new key names the unknown serials, unless the operator passes `--stolen`, rotates between a restoration and `recover`, or undoes a roster.
+It costs a second rotation, with the flag, if a thief has raced one without it.
+
+**Fourth fix.** The test on real processes failed once with the undone revocation. By reading, the rotation was stored between the service's checks and its signature, so neither applied to the new key.
+The service now signs only with the key that it has examined.
+
+**Open, with a single directory.** Three false confirmations permit over 200 rosters, which exceed the standby's gap. Naming those serials as unknown would also shut out the members that hold this host's own rosters.
+A false `--stolen` has the same result.
 
 | Rejected, without building | Why |
 |---|---|
-| Every new key names the unknown serials | A thief who races the roster's spread would keep the network |
 | A standby revokes only after the offline key has given it a later signing key | It tells the two apart, but a network that has lost that key could never revoke again. Four directories close the case without that cost |
 | An epoch names the signing key, and members refuse a key that was delegated before their epoch | A thief cannot sign the standby's epoch. But it protects nothing before the standby's `appoint`, and a roster's validity would depend on which epoch a member has yet |
 
 **Tests.** `TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation` and `TestChainOrdersTheOperator/PartitionedSingleDirectoryUndoesNoRevocation`.
-`TestRotationBeforeASingleDirectoryNoticesItsPartitionUndoesNoRevocation` is expected to fail.
+`TestRotationBeforeASingleDirectoryNoticesItsPartitionUndoesNoRevocation`, `TestReplacementOfAStolenKeyOvertakesUnseenRosters` and `TestRotationDuringAPollAwaitsTheNextOne`.
+`TestRepeatedFalseNoNetworkConfirmationsUndoNoRevocation` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a row without separators counted as a note, and a spreadsheet pads every row.
 
-**Fix.** A row with only a name and numbers refuses the file if its position sets it apart from the desks.
+**Fix.** A row with only a name and numbers refuses the file if its position sets it apart from the desks: at the top, at the end, or after an empty row.
 
 | Attempt | Result |
 |---|---|

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,9 +35,11 @@ var errIndexUnreachable = errors.New("no holder of the index reaches most relays
 type Appointment struct {
 	Roster *roster.Roster
 	// Earlier is that of Caller.
-	Earlier  []*roster.Roster
-	Operator keys.OperatorPrivate
-	Record   Record
+	Earlier []*roster.Roster
+	// LocalAddresses is that of Caller.
+	LocalAddresses map[roster.Index]netip.AddrPort
+	Operator       keys.OperatorPrivate
+	Record         Record
 	// ChooseMembers returns the next set, given the present one.
 	ChooseMembers func(present []roster.Index) ([]roster.Index, error)
 	// DescribeMember names a member in an error.
@@ -83,7 +86,7 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 	if err != nil {
 		return nil, err
 	}
-	caller := Caller{appointment.Roster, NewOfflineSigner(appointment.Operator), appointment.Earlier}
+	caller := Caller{appointment.Roster, NewOfflineSigner(appointment.Operator), appointment.Earlier, appointment.LocalAddresses}
 	sample := caller.SampleRelays(sampleSize)
 	survey := caller.SurveyRelays(ctx, slices.Concat(sample, ListMembers(recorded)))
 	if len(survey.listAnswering(sample)) > 0 {

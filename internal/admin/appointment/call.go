@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 
 	"treecast/internal/format/chain"
@@ -107,6 +108,8 @@ type Caller struct {
 	Signer roster.Signer
 	// Earlier has the rosters that may be in force while Roster is pending, newest first.
 	Earlier []*roster.Roster
+	// LocalAddresses has the relays on this host whose listed address only other hosts may reach.
+	LocalAddresses map[roster.Index]netip.AddrPort
 }
 
 // hasChanged reports whether relay has another key or address in earlier than in the newest roster.
@@ -134,7 +137,7 @@ func (caller Caller) CallRelay(ctx context.Context, relay roster.Index, request 
 }
 
 func (caller Caller) callEntry(ctx context.Context, members *roster.Roster, relay roster.Index, request Request) (report Report, err error) {
-	err = transport.CallRelay(ctx, members, relay, func(session *tls.Conn) error {
+	exchange := func(session *tls.Conn) error {
 		encoded, _ := json.Marshal(request) // No field can fail.
 		digest, err := computeDigest(session, encoded)
 		if err == nil {
@@ -144,7 +147,13 @@ func (caller Caller) callEntry(ctx context.Context, members *roster.Roster, rela
 			return err
 		}
 		return json.NewDecoder(io.LimitReader(session, maxReportSize)).Decode(&report)
-	})
+	}
+	// The command may run on another host than the relay, so the listed address follows.
+	if address, isLocal := caller.LocalAddresses[relay]; isLocal && transport.CallRelayAt(ctx, members, relay, address, exchange) == nil {
+		return report, nil
+	}
+	report = Report{}
+	err = transport.CallRelay(ctx, members, relay, exchange)
 	return report, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 
 	"treecast/internal/admin/appointment"
@@ -58,6 +59,12 @@ func (operator *Operator) readBackupFiles() (files []backupFile, err error) {
 		}
 		if newest != nil {
 			files = append(files, backupFile{rosterFileName, newest.Bytes()})
+		}
+		// newest may be pending, and neighbors offer no earlier roster.
+		for _, earlier := range operator.listEarlierRosters(newest) {
+			stored := store.NewRosterDirectory(filepath.Join(directoryName, desk.NewSettings(registry.Operator, 0).DataDir), registry.Operator)
+			files = append(files, backupFile{stored.GetRosterPath(earlier.Serial), bytes.Clone(earlier.Bytes())})
+			runtime.KeepAlive(earlier)
 		}
 		// It keeps a restored state from signing that epoch's number again.
 		if recorded, err := appointment.Record(operator.path).Read(registry.Operator); err != nil {

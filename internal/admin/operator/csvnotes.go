@@ -61,14 +61,14 @@ func checkForNotes(rows []listRow) error {
 		switch {
 		case isSeparated && index >= bareTailIndex && len(rows)-index <= min(index, maxNoteRowCount):
 			return newNoteError(row, "remove the empty rows above it")
-		case isSeparated || index >= bareTailIndex:
+		case isSeparated || index >= bareTailIndex || index == 0 && row.isBare:
 			candidates = append(candidates, row)
 		default:
 			areOthersComplete = areOthersComplete && row.isComplete
 		}
 	}
 	if len(candidates) > 0 && areOthersComplete && len(rows)-len(candidates) >= minCompleteRowCount {
-		return newNoteError(candidates[0], "move it to the top of the list")
+		return newNoteError(candidates[0], "move it between two other desks")
 	}
 	return nil
 }

@@ -1,9 +1,11 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
+	"treecast/internal/host/transport"
 )
 
 // surveySampleSize relays are asked for the highest epoch besides the operator's node, which may be down or restored.
@@ -101,12 +104,12 @@ func (operator *Operator) newCaller() (appointment.Caller, error) {
 	if err == nil && newest == nil {
 		err = errNotStarted
 	}
-	return newCaller(network, newest, operator.listEarlierRosters(newest)), err
+	return newCaller(network, newest, operator.listEarlierRosters(newest), operator.findLocalAddresses(network)), err
 }
 
 // newCaller takes the result of listEarlierRosters, and keeps the rosters that may still be in force.
-func newCaller(network Network, newest *roster.Roster, earlier []*roster.Roster) appointment.Caller {
-	caller, successor := appointment.Caller{Roster: newest, Signer: network.getSigner()}, newest
+func newCaller(network Network, newest *roster.Roster, earlier []*roster.Roster, localAddresses map[roster.Index]netip.AddrPort) appointment.Caller {
+	caller, successor := appointment.Caller{Roster: newest, Signer: network.getSigner(), LocalAddresses: localAddresses}, newest
 	for _, previous := range earlier {
 		if time.Since(desk.GetActivationTime(successor.Header)) > keyChangeMargin {
 			break
@@ -114,6 +117,20 @@ func newCaller(network Network, newest *roster.Roster, earlier []*roster.Roster)
 		caller.Earlier, successor = append(caller.Earlier, previous), previous
 	}
 	return caller
+}
+
+// findLocalAddresses returns appointment.Caller.LocalAddresses. A router need not forward connections from its own network.
+func (operator *Operator) findLocalAddresses(network Network) map[roster.Index]netip.AddrPort {
+	listed := network.Addresses.Directory
+	settings, err := config.Load(operator.GetNodeConfigFile())
+	if err != nil || listed.Addr().IsLoopback() || transport.IsLocalIP(listed.Addr()) {
+		return nil
+	}
+	ip := settings.ListenAddress.Addr()
+	if !ip.IsValid() || ip.IsUnspecified() {
+		ip = network.Addresses.GetMetricsAddress().Addr()
+	}
+	return map[roster.Index]netip.AddrPort{directoryIndex: netip.AddrPortFrom(ip, cmp.Or(settings.ListenAddress.Port(), listed.Port()))}
 }
 
 // listEarlierRosters returns the directory node's rosters before newest, which may be nil, in descending order.
@@ -178,7 +195,7 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	}
 	return appointment.Appointment{
 		Roster: caller.Roster, Earlier: caller.Earlier, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
-		DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked,
+		DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
 		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
 		ReportKeptKey: func(member roster.Index) {
 			if change.ReportKeptKey != nil {
@@ -204,6 +221,8 @@ func (change DirectoryChange) applyTo(present, members []roster.Index) ([]roster
 		return nil, errors.New("the network has no directories yet; name 4 or 6 relays with \"treecast operator directories appoint NAME...\"")
 	case change.Replaced == "":
 		return present, nil
+	case !slices.Contains(present, members[0]) && slices.Contains(present, members[1]):
+		return present, nil // An interrupted command has published that set.
 	case !slices.Contains(present, members[0]):
 		return nil, fmt.Errorf("%q is not a directory; \"treecast operator directories\" shows them", change.Replaced)
 	}

@@ -48,14 +48,16 @@ func (state *publication) checkMayUseNewKey(contact contact) error {
 	return nil
 }
 
-// findUnknownSerials returns the serials that the next roster must not replace, or nil. Members thus check the claim of
-// ConfirmNoNetwork that none has a later roster of the retired key, until most relays have taken one of the new key.
-func (state *publication) findUnknownSerials() *roster.SerialRange {
+// findUnknownSerials returns the serials that the next roster must not replace, or nil. Members thus check that none has
+// a later roster of the retired key, until most relays have taken one of the new key. Only the chain can rule out a standby's
+// roster, and only the operator can tell that from a thief's.
+func (state *publication) findUnknownSerials(view chainView) *roster.SerialRange {
+	mayHaveStandby := state.isAlone || !view.isIndependent() && !state.network.IsRetiredKeyStolen
 	switch newest := state.newest; {
 	case newest == nil:
 	case newest.UnknownSerials != roster.SerialRange{} && state.spreadSerial < newest.Serial && newest.GetSigningKey() == state.network.Delegation.Key:
 		return &newest.UnknownSerials
-	case state.isAlone && newest.Serial+1 < state.network.MinSerial:
+	case mayHaveStandby && newest.Serial+1 < state.network.MinSerial:
 		return &roster.SerialRange{Start: newest.Serial + 1, End: state.network.MinSerial}
 	}
 	return nil

@@ -256,10 +256,69 @@ func TestRotationBeforeASingleDirectoryNoticesItsPartitionUndoesNoRevocation(t *
 		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
 		lost := f.requestRoster(service)
 		checkNoError(t, standby.Revoke([]string{"0"}))
-		var violation error
-		if revoking := standby.publishRoster(); revoking.CheckUpdate(lost.Certificate()) == nil && lost.ActiveCount() > revoking.ActiveCount() {
-			violation = fmt.Errorf("the partitioned host's roster %d replaces roster %d, and has the revoked desk", lost.Serial, revoking.Serial)
+		checkNoError(t, describeUndoneRevocation(standby.publishRoster(), lost))
+	})
+}
+
+func describeUndoneRevocation(revoking, outdated *roster.Roster) error {
+	if revoking.CheckUpdate(outdated.Certificate()) == nil && outdated.ActiveCount() > revoking.ActiveCount() {
+		return fmt.Errorf("roster %d replaces roster %d, and has a revoked desk", outdated.Serial, revoking.Serial)
+	}
+	return nil
+}
+
+func TestReplacementOfAStolenKeyOvertakesUnseenRosters(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		thief, service := f.restoreBackup(), f.createServer()
+		service.monitor.recordStatus(newLinkedStatus(true, 1))
+		checkNoError(t, thief.Revoke([]string{"0"}))
+		forged := thief.publishRoster()
+		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+		checkError(t, forged.CheckUpdate(f.requestRoster(service).Certificate()), "recover again")
+		checkNoError(t, f.ReplaceStolenSigningKey(f.GetOperatorKeyFile()))
+		checkNoError(t, forged.CheckUpdate(f.requestRoster(service).Certificate()))
+	})
+}
+
+func TestRepeatedFalseNoNetworkConfirmationsUndoNoRevocation(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		standby, service := f.restoreBackup(), f.createPartitionedServer()
+		checkNoError(t, standby.Revoke([]string{"0"}))
+		revoking := standby.publishRoster()
+		// Each further confirmation permits maxUnspreadRosterCount rosters, so three reach this serial.
+		checkNoError(t, errors.Join(f.ConfirmNoNetwork(), f.update(func(registry *registry) error {
+			registry.Serial = revoking.Serial
+			return nil
+		})))
+		knownbug.ExpectFailure(t, "no-network-fork-undoes-revocation", describeUndoneRevocation(revoking, f.requestRoster(service)))
+	})
+}
+
+func TestRecoveryAmongRevokedRelaysUndoesNoRevocation(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		restored := f.restoreBackup()
+		checkNoError(t, f.Revoke([]string{"0"}))
+		revoking := f.publishRoster()
+		// The relays that answer show only the backup's roster.
+		service := restored.createServer()
+		service.monitor.recordStatus(newLinkedStatus(true, 1))
+		_, err := restored.Recover(false)
+		checkNoError(t, err)
+		knownbug.ExpectFailure(t, "revoked-relays-confirm-recovery", describeUndoneRevocation(revoking, restored.requestRoster(service)))
+	})
+}
+
+func TestRotationDuringAPollAwaitsTheNextOne(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		service := f.createPartitionedServer()
+		service.pollRegistry()
+		examined := *service.state.Load()
+		checkNoError(t, errors.Join(f.ConfirmNoNetwork(), f.RotateSigningKey(f.GetOperatorKeyFile()), service.publishChanges(&examined, time.Now())))
+		if f.HasRoster(2) {
+			t.Fatal("a key that the poll has not examined has signed a roster")
 		}
-		knownbug.ExpectFailure(t, "no-network-fork-undoes-revocation", violation)
+		if service.state.Store(&examined); !f.requestRoster(service).UnknownSerials.Contains(2) {
+			t.Error("the new key's roster replaces unknown ones")
+		}
 	})
 }

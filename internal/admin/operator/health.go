@@ -59,6 +59,8 @@ type Health struct {
 	HasSpread bool `json:"spread"`
 	// AnsweredProbeCount counts the answers of relays since the service started, apart from those without a proven majority.
 	AnsweredProbeCount uint64 `json:"probes_answered"`
+	// ProofAge is the time since the probes of the latest proof of a majority began, or 0 without one.
+	ProofAge time.Duration `json:"proof_age_ns"`
 	// Revision counts the changes of the registry that the service has examined.
 	Revision uint64 `json:"registry_revision"`
 
@@ -189,6 +191,9 @@ func (server *server) describeHealth() Health {
 	contact := server.monitor.getContact()
 	health.IsConnected, health.Revision = state.hasReachedNetwork && !contact.linkedSince.IsZero(), state.network.Revision
 	health.KnownSerial, health.AnsweredProbeCount = contact.knownSerial, contact.answeredProbeCount
+	if !contact.provenAt.IsZero() {
+		health.ProofAge = time.Since(contact.provenAt)
+	}
 	hasUnreadChanges, _ := server.operator.isRolledBack(state.network.Revision) // The publisher may be waiting for the directories.
 	health.HasUnpublishedChanges = hasUnreadChanges || state.revision != state.network.Revision || server.operator.areGrantsOutdated(state.newest)
 	health.HasUnlistedChanges, health.LacksQuorum = state.hasUnlistedChanges(contact.chain), errors.Is(state.obstacle, appointment.ErrNoQuorum)

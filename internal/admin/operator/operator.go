@@ -82,6 +82,8 @@ type Operator struct {
 	unknownSerials atomic.Pointer[roster.SerialRange]
 	// examinedRevision is the one for which the service has set isIsolated, or 0.
 	examinedRevision atomic.Uint64
+	// examinedKey is the signing key for which the service has made its checks, while it publishes, and otherwise nil.
+	examinedKey atomic.Pointer[roster.Delegation]
 	// loadedNetwork is the record that this process has read or committed last, or nil.
 	loadedNetwork atomic.Pointer[Network]
 	// skippedRoster passes from ImportRoster to Recover. It is among the UnknownSerials of the newest roster, or nil.
@@ -233,6 +235,15 @@ func (operator *Operator) createDirectoryKey() (keys.MemberPrivate, error) {
 // RotateSigningKey replaces the signing key. The next roster skips past every serial
 // that the old key may sign, so nodes that have it refuse the old key for good.
 func (operator *Operator) RotateSigningKey(operatorKeyFile string) error {
+	return operator.replaceSigningKey(operatorKeyFile, false)
+}
+
+// ReplaceStolenSigningKey is RotateSigningKey, but the next roster also replaces rosters that this registry has not seen.
+func (operator *Operator) ReplaceStolenSigningKey(operatorKeyFile string) error {
+	return operator.replaceSigningKey(operatorKeyFile, true)
+}
+
+func (operator *Operator) replaceSigningKey(operatorKeyFile string, isStolen bool) error {
 	operatorKey, err := config.ReadOperatorKey(operatorKeyFile)
 	if err != nil {
 		return err
@@ -252,6 +263,8 @@ func (operator *Operator) RotateSigningKey(operatorKeyFile string) error {
 			network.FirstSkippedSerial = cmp.Or(network.FirstSkippedSerial, generation*serialsPerSigningKey)
 			generation = max(generation, uint64(time.Now().Unix()))
 		}
+		// A rotation between a restoration and Recover is a step after a break-in.
+		network.IsRetiredKeyStolen = isStolen || network.IsRestored || network.IsRetiredKeyStolen && network.Serial < network.MinSerial
 		network.delegate(operatorKey, generation)
 		return nil
 	})

@@ -115,6 +115,9 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		if registry.lacksRoster(newest) {
 			return newUnknownRosterError(newest.Serial)
 		}
+		if examined := operator.examinedKey.Load(); examined != nil && examined.Key != registry.Delegation.Key {
+			return errUnchanged // The next poll examines the new key.
+		}
 		desks, err := registry.listDesks()
 		if err != nil {
 			return err

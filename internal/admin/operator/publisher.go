@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"treecast/internal/format/chain"
@@ -24,6 +25,8 @@ type publication struct {
 	newest *roster.Roster
 	// earlier is the result of listEarlierRosters for newest.
 	earlier []*roster.Roster
+	// localAddresses is the result of findLocalAddresses at the start.
+	localAddresses map[roster.Index]netip.AddrPort
 	// isFirstRun: this process has seen the registry before its first roster.
 	isFirstRun bool
 	// isAlone: this process has taken Network.IsAlone at aloneSince, and has not proven a majority since.
@@ -165,8 +168,10 @@ func (state *publication) countActiveMembers() int {
 
 func (server *server) publishChanges(state *publication, now time.Time) error {
 	server.operator.isIsolated.Store(!state.hasReachedNetwork)
-	server.operator.unknownSerials.Store(state.findUnknownSerials())
+	server.operator.unknownSerials.Store(state.findUnknownSerials(server.monitor.getContact().chain))
 	server.operator.examinedRevision.Store(state.network.Revision)
+	server.operator.examinedKey.Store(new(state.network.Delegation))
+	defer server.operator.examinedKey.Store(nil)
 	signed, err := server.operator.publish(now.Add(-server.computeDelayReduction(state)), server.ActivationDelay, &server.offers,
 		func() error { return server.listChanges(state, true) })
 	if err != nil && !errors.Is(err, errUnchanged) {

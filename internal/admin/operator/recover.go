@@ -264,7 +264,7 @@ func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recov
 // mergeMembers gives each index of newest a desk, and moves the registry to its serial.
 func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (Recovery, error) {
 	recovery := Recovery{Serial: newest.Serial, IsAdopted: isAdopted, ChangedOverrides: registry.mergeParameters(newest, isAdopted)}
-	if isAdopted {
+	if registry.IsRetiredKeyStolen = registry.IsRetiredKeyStolen || !isAdopted; isAdopted {
 		var err error
 		if recovery.ReleasedNames, err = registry.releaseContestedIndexes(newest); err != nil {
 			return recovery, err

@@ -76,17 +76,23 @@ func (operator *Operator) CheckPublisher(ctx context.Context) error {
 	if first.Revision == 0 {
 		return errors.New("the running service is of an earlier release, and does not report that; restart it")
 	}
-	for {
+	for startedAt := time.Now(); ; {
+		elapsed := time.Since(startedAt)
 		health, err := operator.fetchHealth(network.Addresses)
 		if err != nil {
 			return err
 		}
-		// A link outlasts the start of an outage, so only an answer since this call proves a connection.
-		hasEvidence := health.HasSpread && (!health.HasUnpublishedChanges || health.AnsweredProbeCount > first.AnsweredProbeCount)
+		hasEvidence := health.hasEvidenceSince(first, elapsed)
 		if isFinal, err := health.findObstacle(network.Revision, hasEvidence); isFinal || wait.Sleep(ctx, contactSampleInterval) != nil {
 			return err
 		}
 	}
+}
+
+// hasEvidenceSince reports whether the stored changes have spread, or the next roster can. Links and proofs outlast
+// the start of an outage, so only a proof whose probes all followed first counts. first is at least elapsed old.
+func (health Health) hasEvidenceSince(first Health, elapsed time.Duration) bool {
+	return health.HasSpread && (!health.HasUnpublishedChanges || health.AnsweredProbeCount > first.AnsweredProbeCount && health.ProofAge <= elapsed)
 }
 
 // findObstacle returns why the change with revision does not reach the network, or nil if it does.

@@ -136,7 +136,7 @@ func (operator *Operator) newServer(options ServeOptions) (*server, error) {
 	}
 	state := &publication{matchedAt: server.startedAt}
 	err := server.readRegistry(state)
-	server.startRevision = state.network.Revision
+	server.startRevision, state.localAddresses = state.network.Revision, operator.findLocalAddresses(state.network)
 	server.monitor.contact.chain.epoch, _ = appointment.Record(operator.path).Read(state.network.Operator) // The relays have it too.
 	server.state.Store(state)
 	memberCount := state.countActiveMembers()

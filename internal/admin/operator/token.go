@@ -44,6 +44,7 @@ func (operator *Operator) areGrantsOutdated(newest *roster.Roster) bool {
 
 // WaitForGrants waits up to contactTimeout until the relays have a roster that grants the token key to the
 // directories of epoch. It returns that roster's activation time, or the zero time if it is in force.
+// If a pending roster postpones it for longer, the result is estimateNextActivation.
 func (operator *Operator) WaitForGrants(ctx context.Context, epoch *chain.Epoch) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
@@ -62,10 +63,19 @@ func (operator *Operator) WaitForGrants(ctx context.Context, epoch *chain.Epoch)
 		if err != nil || isGranted && health.PublishedSerial >= newest.Serial && health.HasSpread {
 			return activation, err
 		}
+		if _, isBlocked := health.findWarning("roster_unknown", "publication_blocked"); !isGranted && !isBlocked && health.HasSpread && time.Until(activation) > contactTimeout/2 {
+			network, err := operator.ReadNetwork()
+			return estimateNextActivation(newest, network.ActivationDelay), err
+		}
 		if wait.Sleep(ctx, registryPollInterval) != nil {
 			return time.Time{}, errors.New("the relays lack the roster that grants it; see \"treecast operator status\"")
 		}
 	}
+}
+
+// estimateNextActivation returns a time by which the roster after pending is in force, if the service keeps running.
+func estimateNextActivation(pending *roster.Roster, activationDelay time.Duration) time.Time {
+	return desk.GetActivationTime(pending.Header).Add(chooseActivationDelay(activationDelay, pending.ActiveCount()) + contactTimeout)
 }
 
 // chooseTokenKey returns the token key of the roster after newest, which may be nil and was published at publishedAt.

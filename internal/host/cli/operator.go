@@ -87,10 +87,15 @@ func (command *serveCommand) Run(state *operator.Operator) error {
 
 type rotateSigningKeyCommand struct {
 	OperatorKey string `placeholder:"FILE" help:"The operator key. Default: operator.key in the state directory."`
+	Stolen      bool   `help:"Also replace rosters of the old key that this host has not seen. Use it if that key may be stolen, and no standby host has run."`
 }
 
 func (command *rotateSigningKeyCommand) Run(state *operator.Operator) error {
-	if err := state.RotateSigningKey(cmp.Or(command.OperatorKey, state.GetOperatorKeyFile())); err != nil {
+	rotate := state.RotateSigningKey
+	if command.Stolen {
+		rotate = state.ReplaceStolenSigningKey
+	}
+	if err := rotate(cmp.Or(command.OperatorKey, state.GetOperatorKeyFile())); err != nil {
 		return err
 	}
 	fmt.Println("Replaced the signing key; make a new backup.", publicationNote)

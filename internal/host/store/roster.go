@@ -51,6 +51,11 @@ func NewRosterDirectory(dataDirectory string, operator keys.OperatorPublic) Rost
 
 func formatRosterName(serial uint64) string { return fmt.Sprintf("%016x%s", serial, rosterSuffix) }
 
+// GetRosterPath returns the file of the roster with serial.
+func (directory RosterDirectory) GetRosterPath(serial uint64) string {
+	return filepath.Join(directory.path, formatRosterName(serial))
+}
+
 // MapAll returns the stored rosters that are valid. Neighbors can replace the others.
 func (directory RosterDirectory) MapAll() []*roster.Roster {
 	var rosters []*roster.Roster
@@ -83,7 +88,7 @@ func (directory RosterDirectory) WriteRoster(written *roster.Roster) error {
 	if err := CreateDirectory(directory.path); err != nil {
 		return err
 	}
-	return WriteFileAtomically(filepath.Join(directory.path, formatRosterName(written.Serial)), written.Bytes(), fileMode)
+	return WriteFileAtomically(directory.GetRosterPath(written.Serial), written.Bytes(), fileMode)
 }
 
 // ReadConflict returns the certificate of WriteConflict, or nil if there is no valid one.

@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"treecast/internal/format/keys"
@@ -40,6 +42,11 @@ func (transport *Transport) findCallHandler(protocol string) func(*tls.Conn) {
 
 // CallRelay runs exchange on a connection to a relay that has proved its identity in members.
 func CallRelay(ctx context.Context, members *roster.Roster, relay roster.Index, exchange func(*tls.Conn) error) error {
+	return CallRelayAt(ctx, members, relay, netip.AddrPort{}, exchange)
+}
+
+// CallRelayAt is CallRelay, but dials address in place of the relay's listed one unless it is the zero value.
+func CallRelayAt(ctx context.Context, members *roster.Roster, relay roster.Index, address netip.AddrPort, exchange func(*tls.Conn) error) error {
 	if _, isRelay := members.RelayRank(relay); !isRelay {
 		return fmt.Errorf("roster %d does not list it as a relay", members.Serial)
 	}
@@ -52,7 +59,7 @@ func CallRelay(ctx context.Context, members *roster.Roster, relay roster.Index, 
 	ctx, cancel := context.WithTimeout(ctx, operatorCallTimeout)
 	defer cancel()
 	dialer := tls.Dialer{NetDialer: NewDialer(dialTimeout), Config: identity.newClientConfig(relay, operatorProtocol)}
-	connection, err := dialer.DialContext(ctx, "tcp", members.Member(relay).Address.String())
+	connection, err := dialer.DialContext(ctx, "tcp", cmp.Or(address, members.Member(relay).Address).String())
 	if err != nil {
 		return err
 	}
