@@ -11,7 +11,4 @@ and six directories on loopback, in which a tip was accepted and read.
 **Not verified:** replies, the replacement of a directory, and the recovery from the loss of all directories. The first
 two were tried only before the network was ready, and were refused for that reason.
 
-These messages still mislead:
-
-- `join --download-mbit-s 1` says that the desk "joined with --relay no".
-- In a new network, `status` says both "ready" and "stalled at checkpoint 0".
+Two messages misled, and were reworded: `join --download-mbit-s 1` said that the desk "joined with --relay no", and `status` called a new network's chain "stalled at checkpoint 0".

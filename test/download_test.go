@@ -61,7 +61,9 @@ func TestDeskKeepsItsDownloadBudgetAndReportsWhatItSkips(t *testing.T) {
 		return status.Counters["transport_link_bytes_received"] + status.Counters["transport_datagram_bytes_received"]
 	}
 	setBudget(0.25)
-	checkOutput("download_mbit_s is 0.25; expected at least 0.31", "node")
+	checkNoError(t, cluster.StartAll(ctx))
+	checkOutput("download_mbit_s is 0.25; expected at least 0.31", "status")
+	cluster.StopAll()
 	setBudget(budgetMbit)
 	checkNoError(t, cluster.StartAll(ctx))
 

@@ -7,6 +7,7 @@ import (
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/desk"
 )
 
 // certifyOwnName is daemon.Options.FetchNameCertificate for the operator's node, which has no join address.
@@ -18,7 +19,11 @@ func (server *server) certifyOwnName(context.Context) ([]byte, error) {
 	}); err != nil {
 		return nil, err
 	}
-	return server.certifyName(own, own.Entry.Keys.Identity)
+	identity := own.Entry.Keys.Identity
+	if inForce := server.findRosterInForce(); inForce != nil {
+		identity = inForce.Member(directoryIndex).Keys.Identity
+	}
+	return server.certifyName(own, identity)
 }
 
 // serveName certifies the name under which the operator has invited a listed member.
@@ -33,10 +38,27 @@ func (server *server) serveName(_ *http.Request, identity keys.IdentityPublic) (
 	return server.certifyName(caller, identity)
 }
 
+// certifyName uses the keys of the roster in force, against which desks verify the certificate.
 func (server *server) certifyName(caller *Desk, identity keys.IdentityPublic) ([]byte, error) {
-	state := server.state.Load()
-	if caller == nil || caller.IsRevoked || !isListed(state.newest, caller, identity) || isPlaceholder(caller.Name) {
+	network, inForce := server.state.Load().network, server.findRosterInForce()
+	if caller == nil || !caller.isMember() || caller.IsRevoked || isPlaceholder(caller.Name) ||
+		inForce == nil || !inForce.IsActive(caller.Index) || inForce.Member(caller.Index).Keys.Identity != identity {
 		return nil, enrollment.NewRefusal("the operator has no name for a member with this key")
 	}
-	return roster.CertifyName(state.network.getSigner().Key, caller.Index, identity, caller.Name)
+	key := network.getSigner().Key
+	if previous := keys.NewSigningPrivate(network.PreviousSigningSeed); previous.Public() == inForce.GetSigningKey() {
+		key = previous
+	}
+	return roster.CertifyName(key, caller.Index, identity, caller.Name)
+}
+
+// findRosterInForce returns the newest roster, which may be nil, if no earlier one is known to be in force.
+func (server *server) findRosterInForce() *roster.Roster {
+	state, now := server.state.Load(), server.monitor.getContact().getNetworkTime()
+	for _, candidate := range append([]*roster.Roster{state.newest}, state.earlier...) {
+		if candidate != nil && !desk.GetActivationTime(candidate.Header).After(now) {
+			return candidate
+		}
+	}
+	return state.newest
 }

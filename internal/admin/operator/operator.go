@@ -265,6 +265,9 @@ func (operator *Operator) replaceSigningKey(operatorKeyFile string, isStolen boo
 		}
 		// A rotation between a restoration and Recover is a step after a break-in.
 		network.IsRetiredKeyStolen = isStolen || network.IsRestored || network.IsRetiredKeyStolen && network.Serial < network.MinSerial
+		if network.Serial >= network.MinSerial {
+			network.PreviousSigningSeed = network.SigningSeed
+		}
 		network.delegate(operatorKey, generation)
 		return nil
 	})

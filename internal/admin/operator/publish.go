@@ -112,11 +112,8 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 	}
 	var readmission Readmission
 	err = operator.update(func(registry *registry) error {
-		if registry.lacksRoster(newest) {
-			return newUnknownRosterError(newest.Serial)
-		}
-		if examined := operator.examinedKey.Load(); examined != nil && examined.Key != registry.Delegation.Key {
-			return errUnchanged // The next poll examines the new key.
+		if err := operator.checkIsExamined(registry.Network, newest); err != nil {
+			return err
 		}
 		desks, err := registry.listDesks()
 		if err != nil {
@@ -187,6 +184,17 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		return nil
 	})
+}
+
+// checkIsExamined returns an error if network lacks newest, or has a signing key that the next poll has yet to examine.
+func (operator *Operator) checkIsExamined(network Network, newest *roster.Roster) error {
+	if network.lacksRoster(newest) {
+		return newUnknownRosterError(newest.Serial)
+	}
+	if examined := operator.examinedKey.Load(); examined != nil && examined.Key != network.Delegation.Key {
+		return errUnchanged
+	}
+	return nil
 }
 
 // isPublished reports whether newest is the registry's last roster, and no event has asked for another.

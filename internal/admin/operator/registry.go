@@ -48,6 +48,8 @@ type Network struct {
 	MinSerial   uint64            `json:"min_serial"`
 	// IsRangeShared: another key may sign these serials too, so the signing key must be replaced.
 	IsRangeShared bool `json:"range_shared,omitempty"`
+	// PreviousSigningSeed certifies names until the present key's first roster is in force.
+	PreviousSigningSeed [keys.Size]byte `json:"previous_signing_seed,omitzero"`
 	// IsRetiredKeyStolen: unknown rosters below MinSerial are a thief's, and not those of a standby.
 	IsRetiredKeyStolen bool `json:"retired_key_stolen,omitempty"`
 	// Serial is the highest one used. It is stored before its roster is written, so

@@ -113,6 +113,8 @@ func printChainStatus(status client.ChainStatus) {
 		fmt.Println("Chain:    this node knows of no directories, so broadcasts stay pending")
 	case status.IsFresh:
 		fmt.Printf("Chain:    checkpoint %d of epoch %d; %d messages await the next\n", status.Height, status.Epoch, status.PooledCount)
+	case status.Height == 0:
+		fmt.Printf("Chain:    no checkpoint of epoch %d yet; %d messages await the first\n", status.Epoch, status.PooledCount)
 	default:
 		fmt.Printf("Chain:    stalled at checkpoint %d of epoch %d; %d messages await the next\n", status.Height, status.Epoch, status.PooledCount)
 	}

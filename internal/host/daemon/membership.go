@@ -109,9 +109,6 @@ func findSelf(members *roster.Roster, public keys.MemberPublic, keyFile string) 
 }
 
 func (member *membership) newNodeConfig(state *store.Store, rotator *keyRotator, settings config.Node) (node.Config, error) {
-	if err := node.CheckDownloadBudget(member.roster, settings.DownloadMbitsPerSecond); err != nil {
-		return node.Config{}, err
-	}
 	snapshot, err := state.ReadOutbox()
 	if err != nil {
 		return node.Config{}, err

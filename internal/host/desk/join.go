@@ -76,6 +76,8 @@ type JoinOptions struct {
 	// listenAddress and gateway start as those of the configuration, and become them if the desk relays.
 	listenAddress netip.AddrPort
 	gateway       netip.Addr
+	// gatewayFile names the router that an unfinished join has asked for a mapping, which may outlive that join.
+	gatewayFile string
 	// listedPort is the port of the desk's roster entry, or 0. The others are from the configuration.
 	listedPort, storedListenPort, apiPort uint16
 }
@@ -181,11 +183,14 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err := SaveSettings(options.ConfigFile, settings); err != nil {
 		return JoinResult{}, err
 	}
+	_ = os.Remove(options.gatewayFile)
+	if options.Relay == RelayNo && settings.DownloadMbitsPerSecond != 0 {
+		response.NonRelayReason = "it has a download budget"
+	} else if options.isRelayDefault && options.Relay == RelayNo && keyFile != GetPendingKeyFile(resolved) {
+		response.NonRelayReason = enrollment.KeptRoleReason
+	}
 	if keyFile == GetPendingKeyFile(resolved) {
 		return JoinResult{response, isRejoin}, os.Remove(draftFile)
-	}
-	if options.isRelayDefault && options.Relay == RelayNo {
-		response.NonRelayReason = enrollment.KeptRoleReason
 	}
 	return JoinResult{response, isRejoin}, replacePendingKey(resolved, keyFile)
 }
@@ -209,6 +214,11 @@ func (options *JoinOptions) applyDownloadBudget(settings *config.Node) error {
 func (options *JoinOptions) applySettings(settings config.Node, isRejoin bool) error {
 	options.isRelayDefault, options.apiPort = options.Relay == RelayDefault, settings.APIAddress.Port()
 	options.listenAddress, options.gateway = settings.ListenAddress, settings.PortMappingGateway
+	options.gatewayFile = settings.KeyFile + draftInfix + "-gateway"
+	text, _ := os.ReadFile(options.gatewayFile) // It exists only after an unfinished join.
+	if gateway, err := netip.ParseAddr(string(text)); err == nil {
+		options.gateway = gateway
+	}
 	if options.storedListenPort = settings.ListenAddress.Port(); options.ListenPort != 0 {
 		options.listenAddress = netip.AddrPortFrom(cmp.Or(settings.ListenAddress.Addr(), netip.IPv4Unspecified()), options.ListenPort)
 	}

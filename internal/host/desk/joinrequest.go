@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
+	"treecast/internal/host/config"
 	"treecast/internal/host/portmap"
+	"treecast/internal/host/store"
 )
 
 // joinAttempt is the outcome of one join request.
@@ -53,6 +56,9 @@ func (options *JoinOptions) requestJoin(ctx context.Context, invitation enrollme
 			return attempt.response, attempt.err
 		}
 	}
+	if err := store.WriteFileAtomically(options.gatewayFile, []byte(gateway.String()), config.SecretFileMode); err != nil {
+		return first.response, err
+	}
 	remove, err := portmap.Mapping{Gateway: gateway, ExternalPort: options.Port, InternalPort: listenAddress.Port()}.Add(ctx)
 	if err == nil {
 		defer remove()
@@ -62,6 +68,7 @@ func (options *JoinOptions) requestJoin(ctx context.Context, invitation enrollme
 		}
 		err = fmt.Errorf("the router %s has mapped the port, but a second router or a firewall blocks it", gateway)
 	}
+	_ = os.Remove(options.gatewayFile)
 	return first.addAdvice(fmt.Sprintf("This host is behind a router, and automatic forwarding has failed: %v. Forward TCP and UDP port %d to %s; "+
 		"if the router's two ports differ, pass the external one as --port and this host's as --listen-port",
 		err, options.Port, netip.AddrPortFrom(localIP, listenAddress.Port())))

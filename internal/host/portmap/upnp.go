@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/huin/goupnp/httpu"
 	"github.com/huin/goupnp/soap"
 	"github.com/huin/goupnp/ssdp"
+	"golang.org/x/net/html/charset"
 )
 
 const (
@@ -36,24 +38,35 @@ var gatewayClient = http.Client{
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
-func init() { goupnp.HTTPClientDefault = &gatewayClient }
+func init() {
+	goupnp.HTTPClientDefault, goupnp.CharsetReaderDefault = &gatewayClient, charset.NewReaderLabel
+}
 
 // upnpMapper calls one connection service of the gateway.
 type upnpMapper struct {
 	Mapping
 	service *goupnp.Service
+	// localIP is the address of this host in the latest request.
 	localIP string
 }
 
-// discoverUPnP returns at least one mapper or an error. Any host on the link can answer the search, so it
-// uses only URLs at the gateway's address.
-func discoverUPnP(ctx context.Context, mapping Mapping) (mappers []mapper, err error) {
+// findLocalIP returns the present address of this host on the path to the gateway.
+func (mapping Mapping) findLocalIP() (string, error) {
 	route, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: mapping.Gateway.AsSlice(), Port: 1}) // It sends nothing.
+	if err != nil {
+		return "", err
+	}
+	defer route.Close()
+	return route.LocalAddr().(*net.UDPAddr).IP.String(), nil
+}
+
+// discoverUPnP returns at least one mapper or an error. Any host on the link can answer the search, so it
+// uses only URLs at the gateway's address. Services that report no connection come last, because they may accept a mapping.
+func discoverUPnP(ctx context.Context, mapping Mapping) ([]*upnpMapper, error) {
+	localIP, err := mapping.findLocalIP()
 	if err != nil {
 		return nil, err
 	}
-	defer route.Close()
-	localIP := route.LocalAddr().(*net.UDPAddr).IP.String()
 	searcher, err := httpu.NewHTTPUClientAddr(localIP)
 	if err != nil {
 		return nil, err
@@ -62,6 +75,8 @@ func discoverUPnP(ctx context.Context, mapping Mapping) (mappers []mapper, err e
 	searchCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	responses, _ := ssdp.RawSearch(searchCtx, searcher, gatewayDeviceType, 3) // It returns none after an error.
+	var connected, disconnected []*upnpMapper
+	failure := errNoAnswer
 	for _, response := range responses {
 		location, err := response.Location()
 		if err != nil || location.Hostname() != mapping.Gateway.String() {
@@ -69,24 +84,46 @@ func discoverUPnP(ctx context.Context, mapping Mapping) (mappers []mapper, err e
 		}
 		root, err := goupnp.DeviceByURLCtx(ctx, location)
 		if err != nil {
+			failure = fmt.Errorf("cannot read its description: %.200q", err.Error()) // It may quote the router.
 			continue
 		}
+		failure = errors.New("it describes no service for port mappings")
 		for _, serviceType := range serviceTypes {
 			for _, service := range root.Device.FindService(serviceType) {
-				if service.ControlURL.URL.Hostname() == location.Hostname() {
-					mappers = append(mappers, upnpMapper{mapping, service, localIP})
+				switch router := (&upnpMapper{mapping, service, localIP}); {
+				case service.ControlURL.URL.Hostname() != location.Hostname():
+				case router.isDisconnected(ctx):
+					disconnected = append(disconnected, router)
+				default:
+					connected = append(connected, router)
 				}
 			}
 		}
 	}
-	if len(mappers) == 0 {
-		return nil, errNoAnswer
+	if len(connected)+len(disconnected) == 0 {
+		return nil, failure
 	}
-	return mappers, nil
+	return slices.Concat(connected, disconnected), nil
 }
 
-func (router upnpMapper) addPort(ctx context.Context, protocol string) error {
-	err := router.requestLease(ctx, protocol, leaseDuration)
+// isDisconnected is false if the service reports no status.
+func (router *upnpMapper) isDisconnected(ctx context.Context) bool {
+	var response struct{ NewConnectionStatus string }
+	err := router.performAction(ctx, "GetStatusInfo", nil, &response)
+	return err == nil && response.NewConnectionStatus != "" && response.NewConnectionStatus != "Connected"
+}
+
+func (router *upnpMapper) addPort(ctx context.Context, protocol string) error {
+	localIP, err := router.findLocalIP()
+	if err != nil {
+		return err
+	}
+	// Another host may get the previous address, and a router refuses to change a mapping's host.
+	if localIP != router.localIP {
+		removePorts(ctx, router, protocols)
+		router.localIP = localIP
+	}
+	err = router.requestLease(ctx, protocol, leaseDuration)
 	if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault && fault.Detail.UPnPError.Errorcode == codeOnlyPermanentLeases {
 		err = router.requestLease(ctx, protocol, 0)
 	}
@@ -98,23 +135,23 @@ func (router upnpMapper) addPort(ctx context.Context, protocol string) error {
 	return nil
 }
 
-func (router upnpMapper) requestLease(ctx context.Context, protocol string, lease time.Duration) error {
+func (router *upnpMapper) requestLease(ctx context.Context, protocol string, lease time.Duration) error {
 	return router.performAction(ctx, "AddPortMapping", &struct {
 		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
 	}{
 		NewExternalPort: strconv.Itoa(int(router.ExternalPort)), NewProtocol: protocol,
 		NewInternalPort: strconv.Itoa(int(router.InternalPort)), NewInternalClient: router.localIP,
 		NewEnabled: "1", NewPortMappingDescription: "Treecast", NewLeaseDuration: strconv.Itoa(int(lease.Seconds())),
-	})
+	}, nil)
 }
 
-func (router upnpMapper) removePort(ctx context.Context, protocol string) {
+func (router *upnpMapper) removePort(ctx context.Context, protocol string) {
 	_ = router.performAction(ctx, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{
 		NewExternalPort: strconv.Itoa(int(router.ExternalPort)), NewProtocol: protocol,
-	}) // The lease ends it otherwise.
+	}, nil) // The lease ends it otherwise.
 }
 
-func (router upnpMapper) performAction(ctx context.Context, action string, arguments any) error {
+func (router *upnpMapper) performAction(ctx context.Context, action string, arguments, response any) error {
 	client := soap.SOAPClient{EndpointURL: router.service.ControlURL.URL, HTTPClient: gatewayClient}
-	return client.PerformActionCtx(ctx, router.service.ServiceType, action, arguments, nil)
+	return client.PerformActionCtx(ctx, router.service.ServiceType, action, arguments, response)
 }

@@ -1,0 +1,9 @@
+# While a new key was pending, signed questions were refused
+
+**Found by** an independent test of the operator's tools, on real processes.
+
+**Cause.** The service certified a name with the newest signing key and only for the desk's newest key, but desks verify it against the roster in force.
+
+**Fix.** It uses the keys of the roster in force. For that, the registry keeps the previous signing key.
+
+**Test.** `TestNameIsCertifiedForTheRosterInForce`.
