@@ -136,7 +136,7 @@ func (operator *Operator) findRosterToBackUp(registry *registry) (*roster.Roster
 		return nil, err
 	case newest == nil:
 		return nil, errRosterLost
-	case newest.Member(directoryIndex).Keys.Identity != directory.Entry.Keys.Identity:
+	case registry.IsDirectoryKeyDue, newest.Member(directoryIndex).Keys.Identity != directory.Entry.Keys.Identity:
 		return nil, ErrDirectoryKeyUnpublished
 	default:
 		return newest, nil

@@ -309,6 +309,9 @@ func (operator *Operator) RotateDirectoryKey() error {
 			return errors.New("the directory node's last new key is not in force in the network yet, and nothing was changed; " +
 				"repeat the command once \"treecast operator status\" shows its roster in force")
 		}
+		if registry.IsDirectoryKeyDue = registry.AwaitsReadmittedRelays; registry.IsDirectoryKeyDue {
+			return nil
+		}
 		return operator.replaceDirectoryKey(registry)
 	})
 }

@@ -124,6 +124,9 @@ func (server *server) pollRegistry() {
 	if state.spreadSerial != previous.spreadSerial {
 		server.recordSpreadIndexes(&state)
 	}
+	if err == nil {
+		err = server.finishReadmission(&state, contact)
+	}
 	now := contact.getNetworkTime()
 	hasWork := state.revision != state.network.Revision || state.failure != nil || server.operator.areGrantsOutdated(state.newest) ||
 		server.offers.IsDue(state.newest, time.Now()) || isPostdated(state.newest, now, server.ActivationDelay)
@@ -141,6 +144,21 @@ func (server *server) pollRegistry() {
 		server.Logger.Warn("cannot publish a roster", "reason", state.obstacle)
 	}
 	server.state.Store(&state)
+}
+
+// finishReadmission makes a postponed change of the directory node's key, once the relays use a roster of the present signing key.
+func (server *server) finishReadmission(state *publication, contact contact) error {
+	network := state.network
+	if !network.AwaitsReadmittedRelays && !network.IsDirectoryKeyDue || min(contact.spreadSerial, contact.serialInForce) < network.MinSerial {
+		return nil
+	}
+	return server.operator.update(func(registry *registry) error {
+		isDue := registry.IsDirectoryKeyDue
+		if registry.AwaitsReadmittedRelays, registry.IsDirectoryKeyDue = false, false; !isDue {
+			return nil
+		}
+		return server.operator.replaceDirectoryKey(registry)
+	})
 }
 
 // listAndPublish signs a roster, if isRosterDue, only while the chain follows this registry. So an outage uses up no serials.

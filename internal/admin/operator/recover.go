@@ -311,6 +311,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 	recovery.UnnamedCount, recovery.UnnamedRevocations = CountUnnamedMembers(desks), listUnnamedRevocations(desks)
 	_, relayCount := countMembers(registry.convertDesks(desks))
 	recovery.LacksRelays = relayCount < roster.MinRelayCount
+	registry.AwaitsReadmittedRelays = !isAdopted && recovery.LacksRelays
 	return recovery, nil
 }
 

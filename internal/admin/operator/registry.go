@@ -84,6 +84,10 @@ type Network struct {
 	HeldGenerations []uint64 `json:"held_generations,omitempty"`
 	// Readmission describes the last Recover, if members refused the directory node then.
 	Readmission Readmission `json:"readmission,omitzero"`
+	// AwaitsReadmittedRelays: an undo has left too few relays, and no later roster has spread. Readmitted ones
+	// know only the directory node's present key, so RotateDirectoryKey only sets IsDirectoryKeyDue.
+	AwaitsReadmittedRelays bool `json:"awaits_readmitted_relays,omitempty"`
+	IsDirectoryKeyDue      bool `json:"directory_key_due,omitempty"`
 	// HasUnconfirmedInvitations: a desk may have IsInvitationUnconfirmed.
 	HasUnconfirmedInvitations bool `json:"unconfirmed_invitations,omitempty"`
 
