@@ -10,15 +10,20 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An acceptance is reported after the history has passed the tip](acceptance-after-the-history.md)
 - [A broadcast was accepted before returning nodes could skip its predecessor](acceptance-before-predecessor-skip.md)
 - [A 201 during a clean stop was never erased](acceptance-during-stop-not-erased.md)
+- [The log's access times marked a correction's author, and dated searches](access-times-mark-author.md)
 - [The backup that `rotate directory` asked for could not reach the network](advised-backup-cannot-connect.md)
 - [Eight colluding neighbors could fake the spread of a tip](all-neighbors-collude.md)
 - [The leak budget undercounted answers and amendments](amendments-go-uncharged.md)
 - [One neighbor could make a node strict without any message](announcements-cause-strict-mode.md)
+- [Any violation passed for an open bug](any-violation-passes-for-open-bug.md)
+- [During a pending roster, `appoint` did not say until when the service must run](appointment-omits-grant-time.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
 - [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
 - [Deleting the nonce file did not protect a copy from before the upgrade](backup-before-upgrade-reuses-sequence.md)
+- [The advised backup restored a pin without its retraction](backup-drops-retraction-of-pin.md)
 - [A backup kept the confirmation of `recover --no-network`](backup-keeps-no-network-flag.md)
 - [A backup from during a recovery made `recover` adopt a thief's roster](backup-keeps-skipped-serial.md)
+- [A backup with a pending roster could not be recovered until its activation](backup-lacks-roster-in-force.md)
 - [`backup` omitted the directory node's key if `key_file` was set](backup-omits-moved-key.md)
 - [After a backward step of hours, a desk never caught up](backward-step-blocks-catch-up.md)
 - [A backward step of a minute gave every node a gap](backward-step-causes-false-gap.md)
@@ -30,7 +35,9 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A failed service did not exit while its log was blocked](blocked-log-prevents-exit.md)
 - [A stalled reader of standard error stopped a node](blocked-log-stops-node.md)
 - [A tip behind a `blocked` gap can expire undelivered](blocked-tip-never-arrives.md)
+- [The steps after a break-in stranded every desk if the thief had replaced all relays](break-in-strands-readmitted-desks.md)
 - [A desk with a download budget called an incomplete log complete](budget-hides-catching-up.md)
+- [Without directories, a desk with a download budget called its incomplete log complete](budget-omits-tips-without-directories.md)
 - [After one burst, a load of 80% stayed rationed](burst-lowers-threshold.md)
 - [Open: a busy desk is named above 5%](busy-desk-is-named.md)
 - [A busy host failed the relay test](busy-host-fails-relay-test.md)
@@ -43,6 +50,8 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`revoke` exited with 0 in a minority while the directory node was catching up](catching-up-hides-minority.md)
 - [A minority released its roster to new relays while the directory node was catching up](catching-up-releases-roster.md)
 - [Long chained channels "broke" P5](chained-channel-false-violation.md)
+- [Each tip of a channel could spend the channel's whole budget of amendments](channel-budget-is-spent-twice.md)
+- [The status after a start showed a colleague's open channel](channel-check-shows-open-channel.md)
 - [After 32,768 channel gaps, a desk stopped delivering](channel-gap-limit-blocks-node.md)
 - [The list of channels showed changes that a failed write could undo](channel-list-shows-unstored-changes.md)
 - [Colluders named 9% of default channels](channel-senders-named.md)
@@ -52,8 +61,10 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`check` ignored a host's records after a missing file](check-ignores-missing-start.md)
 - [Overlapping outside faults gave a false violation](check-overlapping-faults.md)
 - [Four excuses of the checker hid violations](checker-excuses-hide-violations.md)
+- [The checker gave a returning desk the whole drain](checker-excuses-late-catch-up.md)
 - [The checker excused the fork that a wrong quorum allows](checker-excuses-wrong-quorum.md)
 - [Thirty messages a second made all nodes refuse tips](chosen-ids-fake-overload.md)
+- [A clean stop could store a tip as cancellable after it had left](clean-stop-stores-outdated-outbox.md)
 - [The Go client could not use a proxy that closes each connection](client-refuses-closing-proxy.md)
 - [After a backward step of the clock, a stamped repeat was denied or sent twice](clock-step-defeats-stamp.md)
 - [A step of a new desk's clock delayed its start](clock-step-delays-new-key.md)
@@ -67,14 +78,17 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A repeated request was answered from a change that was never stored](closure-reported-before-write.md)
 - [Colluders among five relays could name a desk's cause, and clones went unnoticed](colluders-choose-diagnosis.md)
 - [Colluders can end channels early (open)](colluders-shorten-channels.md)
+- [No checker looked at the colluders' own tips](colluders-tips-go-unchecked.md)
 - [The comparison gave up on tips in three cases](comparison-drops-tips.md)
 - [A desk that had every tip got a gap and lost its channels](complete-log-gets-gap-and-loses-channel.md)
+- [A corrupt leader could omit tips for ever](corrupt-leader-evades-suspicion.md)
 - [Roster updates aligned all cover windows](cover-windows-synchronized.md)
 - [Accepted IDs outlasted their erasure](crash-after-acceptance-keeps-id.md)
 - [A crash during a write on a full disk lost the erasure's reserve](crash-loses-erasure-reserve.md)
 - [A crash with an immediate restart ended active anonymous channels](crash-restart-ends-channel.md)
 - [A cut-off relay forwarded a cell twice](cut-off-relay-forwards-replays.md)
 - [A damaged claim refused a valid invitation, and was never reported](damaged-claim-is-silent.md)
+- [One changed bit in `directory.db` exhausted the node's memory](damaged-directory-page-exhausts-memory.md)
 - [A damaged last commit was truncated as a torn tail](damaged-last-commit-is-truncated.md)
 - [A damaged mirror of a key file was never replaced](damaged-mirror-is-kept.md)
 - [The search after a start skipped a damaged record](damaged-record-reuses-sequence.md)
@@ -87,9 +101,11 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A deferred tip expired unsent at a desk that ran only briefly](deferred-tip-expires-unsent.md)
 - [A second `rotate` and `join` shut a desk out for a whole activation delay](desk-rotated-twice.md)
 - [A desk that was off while all its relays replaced their keys never reconnected](desk-stranded-by-key-rotations.md)
+- [Open: a tip whose record and index entry are both destroyed can be delivered again](destroyed-entry-is-delivered-again.md)
 - [A tip could be delivered twice once every copy of its key was destroyed](destroyed-keys-duplicate-tips.md)
 - [`devnet` overwrote a real network's `operator.key`](devnet-overwrites-operator-key.md)
 - [A relay is excluded at 45% inbound UDP loss at the directory](directory-loss-excludes-relay.md)
+- [A directory that restarted with a fast clock postdated its log for good](directory-postdates-its-log.md)
 - [A second `rotate directory` destroyed the published key](directory-rotated-twice.md)
 - [Stopping the service just after `rotate directory` cut the operator off](directory-rotation-interrupted.md)
 - [A restart just after an epoch without history held tips for up to an hour](discarded-history-prolongs-hold.md)
@@ -97,7 +113,9 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The documented way to mark a restored snapshot did nothing](documented-stamp-reset-is-ignored.md)
 - [A gap took its append time from a doubtful network time](doubtful-time-dates-gap.md)
 - [An interrupted `join` of the second release could not be repeated after the upgrade](draft-lost-in-upgrade.md)
+- [Restoring an earlier `api_token` revived its named tokens](earlier-api-token-revives-tokens.md)
 - [After network time had stepped back, delivered tips were reported as failed](earlier-gap-fails-tips-after-step.md)
+- [The upgrade test failed on a busy host](earlier-release-measures-upload-once.md)
 - [A snapshot of an earlier release revived a cancelled invitation](earlier-snapshot-lacks-stamp.md)
 - [Desks missed tips if the operator's node upgraded long before most relays](early-importer-misses-tips.md)
 - [A gap ended at the first removal of a long TCP outage](early-proof-shortens-gap.md)
@@ -112,8 +130,10 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An epoch below the nodes' floor reordered a channel and left tips pending](epoch-below-the-floor.md)
 - [Open: an epoch needs a checkpoint that only colluders hold](epoch-needs-withheld-checkpoint.md)
 - [`appoint` right after `recover` stopped the service](epoch-undoes-recovery.md)
+- [Desks disagreed on two corrections with the same revision](equal-revisions-divide-desks.md)
 - [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
 - [Relays that lost `data_dir` returned to their first roster and formed a second network](erased-relays-fork-network.md)
+- [After a flood without a quorum, a stored tip could never be listed](evicted-early-key-strands-tip.md)
 - [Wrong exclusions stopped a network of six relays](exclusions-stop-small-network.md)
 - [An ended channel's name was silently freed](exhausted-name-is-forgotten.md)
 - [An exhausted name opened a new channel after 4,096 other names](exhausted-name-silently-reopens.md)
@@ -138,12 +158,15 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Failed reads raised no `log_unreadable`](failed-read-raises-no-warning.md)
 - [A renewed tip that failed blocked its channel for a day](failed-renewal-loses-successor.md)
 - [The Go client classified a delivered tip as not sent](failed-tip-reported-as-not-sent.md)
+- [Directories that signed nothing were shown as `live`](failing-directory-shown-live.md)
 - [A fake load let a series of single tips name its desk](fake-load-links-single-tips.md)
 - [Two liars in a large outage gave running relays false gaps](false-claims-cause-time-gap.md)
 - [One start with a fast clock blocked all revocations for hours](fast-clock-blocks-revocations.md)
 - [A desk's fast clock dated its log in the future](fast-clock-dates-log-in-future.md)
 - [`set` accepted a `fault_bound` that the protocol cannot keep](fault-bound-above-acceptance-limit.md)
+- [The fault tests' checker passed a forged delivery](fault-tests-pass-forged-delivery.md)
 - [After one outage, feeds at a third of the capacity kept the network rationed](feed-backlog-keeps-network-strict.md)
+- [One burst of honest feeds started the rationing again and again](feed-backlog-renews-rationing.md)
 - [Two bursts of feeds stopped the whole network](feed-bursts-deadlock-network.md)
 - [A pending feed took the tokens of anonymous tips](feed-takes-tokens-from-tips.md)
 - [After one period of rationing, feeds below the threshold were refused without end](feeds-stay-throttled-below-threshold.md)
@@ -151,6 +174,8 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk dropped most of its first stock of tokens after an outage](first-stock-dropped-after-outage.md)
 - [Two tests that failed by chance](flaky-tests.md)
 - [In a flood, a node with one honest neighbor got tips 2 minutes late](flood-delays-tips-with-one-holder.md)
+- [Open: a flood keeps a desk with a download budget backlogged](flood-keeps-budget-desk-backlogged.md)
+- [Open: a flood keeps a stored public tip pending](flood-keeps-public-tip-pending.md)
 - [A flood made the audits take honest relays for colluders](flood-raises-audit-level.md)
 - [The floor passed a tip as soon as it was replicated](floor-passes-tip-at-replication.md)
 - [`Follow` hung on a stalled stream](follow-hangs-on-stalled-stream.md)
@@ -160,7 +185,12 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
 - [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
 - [A node that missed heights missed a fork](fork-across-missing-heights.md)
+- [Open: A fork within one epoch can lose a tip without a gap](fork-loses-tip-without-a-gap.md)
 - [The first epoch's directory could go on signing bitmaps alone](former-single-directory-signs-alone.md)
+- [The documented skip did not pass a `reset` gap](forward-cannot-skip-reset.md)
+- [`forward` ignored a `Host` header](forward-drops-host-header.md)
+- [`forward` logged the webhook's secret path](forward-logs-url-secret.md)
+- [`forward` repeated its request on a dead HTTP/2 connection](forward-reuses-dead-connection.md)
 - [`forward` replaced a correction by its tip](forward-undoes-correction.md)
 - [A flood of frames took memory](frame-flood-grows-memory.md)
 - [Framed relays stayed excluded from a small network](framed-relays-stay-excluded.md)
@@ -170,11 +200,13 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Tips that had waited for a full disk were removed before anyone could read them](full-disk-backlog-expires-unread.md)
 - [A full disk delayed an acceptance until the history had passed the tip](full-disk-delays-acceptance-past-history.md)
 - [On a nearly full disk, an accepted tip stayed in the outbox](full-disk-keeps-accepted-tip.md)
+- [On a full disk, a pinned tip lost its retraction](full-disk-loses-retraction-of-pin.md)
 - [A desk blamed its firewall for the relays' full disks](full-disks-reported-as-udp-blocked.md)
 - [A desk with a recent gap delivered nothing while the directories were down](gap-stops-delivery-without-directories.md)
 - [The documented Go package could not be used](go-package-cannot-be-fetched.md)
 - [A wrong date at half of the running relays expired all pending tips](half-of-clocks-expire-tips.md)
 - [Losing exactly half of the logs gave no gap and a long stall](half-of-logs-lost-without-gap.md)
+- [A hanging write of `directory.db` froze the whole node](hanging-directory-write-freezes-node.md)
 - [A leader whose disk hung paused acceptance for 6 s](hanging-leader-pauses-acceptance.md)
 - [While syncs hung, one login blocked every page of the inbox](hanging-login-blocks-inbox.md)
 - [A hanging write of the outbox raised no warning](hanging-outbox-raises-no-warning.md)
@@ -194,23 +226,34 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [With few relays, surplus desks got no link](inbound-limit-starves-desks.md)
 - [The inbox said "Not sent" for a delivered tip](inbox-denies-delivered-tip.md)
 - [The inbox said "No tips yet" although it had muted ones](inbox-denies-muted-tips.md)
+- [A closed dialog hid a failure, or denied a sent answer](inbox-dialog-loses-outcome.md)
+- [The inbox exceeded a tip's limit, and repeated a revision](inbox-discards-secret-counts.md)
+- [A double click erased a secret, cancelled a tip or skipped a confirmation](inbox-double-click-hits-other-control.md)
 - ["Edit again" put a tip into whichever channel was selected](inbox-edit-again-changes-channel.md)
 - ["Edit again" destroyed an unsent tip](inbox-edit-again-loses-tip.md)
 - [The tab kept sent tips' IDs and closed channels' names](inbox-lists-sent-requests.md)
+- [The inbox lost the Cancel button, and kept a cancelled tip's secret](inbox-loses-cancel-button.md)
+- [The inbox miscounted tips that it had not shown](inbox-miscounts-unshown-tips.md)
+- [The inbox erased a pin's only copy without asking, and missed pins](inbox-mishandles-pins.md)
 - [A hidden tab announced no gap](inbox-misses-gap-in-background.md)
 - [The inbox missed and overwrote notices of gaps](inbox-misses-gap-notices.md)
+- [An unmute or a banner moved the text in the inbox](inbox-moves-read-text.md)
 - [The wrong channel was muted](inbox-mutes-wrong-channel.md)
+- [The inbox did not start in a browser that blocks site data](inbox-needs-site-data.md)
 - [A gap replaced the notice of an earlier one](inbox-overwrites-gap-notice.md)
 - [Sending again after "Outcome unknown" delivered twice](inbox-resend-duplicates-tip.md)
+- [The inbox retracted the wrong tip, or none](inbox-retracts-with-wrong-secret.md)
 - [A tip entered a channel that its user had not chosen](inbox-sends-in-other-channel.md)
 - [The inbox's screen differed from what had happened](inbox-shows-false-outcomes.md)
 - [The empty form gave a sent tip back](inbox-undo-restores-sent-tip.md)
 - [Six visible inbox windows hung sending](inbox-windows-exhaust-connections.md)
+- [`catching_up` was false while the log was incomplete](incomplete-log-reported-as-complete.md)
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
 - [`operator init` replaced an existing operator key](init-overwrites-operator-key.md)
 - [Keys of inline faults were not validated](inline-fault-keys-are-ignored.md)
 - [Two schedules of a feed failed in some runs](intermittent-feed-failures.md)
 - [An outage during a catch-up buried the tips from that outage](interrupted-catch-up-buries-tips.md)
+- [An interrupted `directories replace` could not be repeated](interrupted-replacement-cannot-repeat.md)
 - [An interrupted `tail` could leave half a line](interrupted-tail-cuts-line.md)
 - [Invented keys used up a node's reads and its rate for recoveries](invented-keys-slow-recovery.md)
 - [An issuer that served only a few desks narrowed down the senders](issuer-favors-few-desks.md)
@@ -224,6 +267,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a key change by gossip, losing `data_dir` stopped a member for good](key-change-leaves-old-roster-file.md)
 - [A revoked login was valid again after a key change](key-change-revives-login.md)
 - [A damaged key file kept retention from freeing a full disk](key-repair-blocks-retention.md)
+- [Nodes dropped the keys of tips that were still above the floor](keys-expire-above-the-floor.md)
 - [A new network never became ready if most desks started just after its first roster](large-first-batch-stalls-network.md)
 - [A minority of nearly half whose TCP links were reset accepted tips](large-tcp-minority-loses-tips.md)
 - [A late acceptance awaited a fresh checkpoint](late-acceptance-awaits-a-fresh-head.md)
@@ -233,14 +277,17 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Accepted tips arrived late after all clocks had stepped back](late-delivery-after-a-step-back.md)
 - [An epoch that arrived after the history voided accepted tips without a gap](late-epoch-voids-accepted-tips.md)
 - [Feeds that resumed late kept the network rationed](late-feeds-keep-network-strict.md)
+- [Open: a returning sender reports an old tip that a returning reader gets over 30 s later](late-report-outruns-catch-up.md)
 - [A roster that arrived after a restart split network time](late-roster-splits-network-time.md)
 - [A late second use of a login link revoked nothing](late-second-use-keeps-login.md)
 - [An accepted tip is late after rolled-back directories fork the chain](late-tip-after-fork.md)
 - [A late tip expired during an absence, without a gap](late-tip-expires-without-gap.md)
 - [Each lookup postponed the erasure of earlier acceptances](later-lookup-postpones-erasure.md)
+- [A corrupt leader spent an honest tip's token](leader-spends-honest-token.md)
 - [A list in capital letters invited revoked desks again](letter-case-reinvites-revoked-desk.md)
 - [Liars kept a restarted desk not ready for 40 s](liars-keep-desk-not-ready.md)
 - [Liars made senders spend their tokens without a flood](liars-make-senders-spend-tokens.md)
+- [With one silent directory and a round trip of 350 ms, no roster was published](link-delay-blocks-revocation.md)
 - [A linked record directory could not be read](linked-record-directory.md)
 - [On a slow disk, concurrent listings never ended](listings-evict-each-other.md)
 - [A copy during a removal by retention repeated tips under a valid cursor](live-backup-loses-keys.md)
@@ -258,15 +305,18 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Lost reports counted as failed hops](lost-reports-lower-hop-success.md)
 - [A snapshot without a valid roster undid a revocation](lost-roster-confirms-snapshot.md)
 - [A roster that nobody could supply stopped every desk that had heard of it](lost-roster-stalls-desks.md)
+- [`forward --watch '*'` discarded every tip after the watches were lost](lost-watches-silence-forward.md)
 - [At a low issue rate, some members got no token](low-issue-rate-starves-members.md)
 - [A quorum of liars made a returning node skip history](lying-quorum-skips-history.md)
-- [A snapshot of a whole desk can reuse a sequence (open)](machine-snapshot-reuses-sequence.md)
+- [Open: a snapshot of a whole desk can reuse a sequence if a new epoch voids its first use](machine-snapshot-reuses-sequence.md)
 - [Open in part: recorded cells can be replayed after a majority's time steps back](majority-step-allows-replays.md)
+- [A repeated marker could link an answer to a correction](markers-repeat.md)
 - [`matrix` hid broken promises](matrix-hides-violations.md)
 - [A neighbor's wrong clock dated a desk's log in the future](minority-time-dates-log-in-future.md)
 - [A neighbor's old clock reordered a channel](minority-time-reorders-channel.md)
 - [A tip stayed undelivered if its desk was off when it became an orphan](missed-orphan-prevents-resend.md)
 - [A missed verdict kept a tip pooled and pending](missed-verdict-keeps-tip-pooled.md)
+- [With a mistyped secret, `retract` printed `accepted` and retracted nothing](mistyped-secret-retracts-nothing.md)
 - [A few lost logs extend the gap of a removal](mixed-claims-extend-gap.md)
 - [With mixed retention, a returning desk never became ready](mixed-retention-never-ready.md)
 - [A muted feed kept new tips from the inbox](muted-feed-blocks-inbox.md)
@@ -279,50 +329,68 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Relays that joined together never delivered an older channel](new-relays-drop-old-channel.md)
 - [A tip with many missing predecessors waited for the whole catch-up](new-tips-wait-for-catch-up.md)
 - [A flood blocks restarted desks while a new monitor lacks the token key](no-issuer-after-a-replacement.md)
+- [With four directories, `recover --no-network` on a backup undid a revocation](no-network-backup-undoes-revocation.md)
 - [The service discarded the confirmation of `recover --no-network`](no-network-confirmation-discarded.md)
 - [After `recover --no-network`, a later `recover` dropped a revocation](no-network-drops-revocation.md)
 - [After `recover --no-network`, a host could sign more rosters than its standby skips](no-network-exceeds-serial-gap.md)
-- [A partitioned host that uses a new signing key can undo its standby's revocations](no-network-fork-undoes-revocation.md)
+- [Open: false confirmations on a partitioned host can undo its standby's revocations](no-network-fork-undoes-revocation.md)
 - [A note below a spreadsheet's list became a desk](note-becomes-desk.md)
 - [U+FFFC had no label and no warning](object-replacement-is-not-flagged.md)
 - [A returning desk fetched up to 1,024 old tips ahead of new ones](old-heads-delay-new-tips.md)
 - [Half of the previous release's claims of a removal did not count](old-relays-claims-miss-gap.md)
 - [A tip with a token of the previous key stayed pending for minutes](old-token-keeps-tip-pooled.md)
+- [One gap or fork disabled checks for the rest of a run](one-gap-disables-checks.md)
 - [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)
 - [New relays formed a second network if one old relay was cut off with the directory node](one-neighbor-counts-as-spread.md)
 - [One neighbor could name the sender of a series of single tips](one-neighbor-names-series.md)
+- [Behind a router, the operator's tools took their own node for lost](operator-cannot-reach-own-node.md)
+- [The operator's node refused signed questions](operator-cannot-sign-questions.md)
 - [The operator's clock dated an epoch and its gap](operator-clock-dates-epoch.md)
 - [A feed whose predecessor the chain had lost stayed pending without end](orphaned-feed-stays-pending.md)
 - [200 orphans a second caused strict mode](orphans-counted-repeatedly.md)
 - [The orphans of one member blocked an honest channel](orphans-fill-repair-slots.md)
 - [A program that kept the disk full took the erasure's reserve](other-writer-takes-erasure-reserve.md)
 - [Open: attempts can still show that a tip's desk went down](outage-shows-in-attempts.md)
+- [The times of a desk's disk writes named it as a sender](outbox-writes-name-sender.md)
 - [A cut-off service undid a revocation after `recover --roster`](outdated-recovery-skips-revocation.md)
 - [A recovery from outdated rosters with a new signing key undid revocations](outdated-recovery-with-new-keys.md)
 - [A new Go client with an outdated URL gave its token to a forwarding listener](outdated-url-reveals-token.md)
 - [An output error hid a violation](output-error-hides-violation.md)
 - [Positions of an abandoned branch stayed done](overlapped-checkpoint-stays-done.md)
 - [Overlapping faults were dropped silently](overlapping-faults-are-dropped.md)
+- [An honest overload on thin uplinks was admitted, and accepted tips were late](overload-on-thin-uplinks-is-admitted.md)
 - [On a full disk, the 129th sealed receipt blocked every erasure](padding-exceeds-erasure-reserve.md)
+- [A minority released its roster to new relays on evidence from before the partition](partition-releases-roster-on-earlier-evidence.md)
+- [A directory that was cut off took the steady load for a flood](partition-starts-rationing.md)
 - [`rotate-signing-key` on a partitioned host undid the standby's revocation](partitioned-rotation-undoes-revocation.md)
+- [While a new key was pending, signed questions were refused](pending-key-blocks-signed-questions.md)
+- [A pending key made a directory `unreachable`, and `appoint` kept its stolen checkpoint key](pending-key-hides-directory.md)
 - [A cancelled pending key hid a revocation while the service was down](pending-key-hides-revocation.md)
+- [While a retraction was pending, every repeat was sent](pending-retraction-is-not-final.md)
 - [With a pending roster, `revoke` exited with 0 in a minority partition](pending-roster-hides-minority.md)
+- [A token with only `curate` could read a tip by pinning it](pinning-shows-payload.md)
 - [`plan --adversary 0` computed NaN](plan-without-adversary-has-nan.md)
+- [A port mapping went to another host or service, or was never renewed](port-mapping-faults.md)
+- [After a power loss and the loss of two directories, a new epoch halted](power-loss-halts-new-epoch.md)
 - [A failed predecessor was skipped without a gap](predecessor-skipped-without-gap.md)
-- [The only directory of the previous epoch can forge a loss](previous-directory-forges-loss.md)
+- [Open: The only directory of the previous epoch can forge a loss, unless it has handed over](previous-directory-forges-loss.md)
 - [The simulator took a path probe for a copy](probe-counts-as-a-copy.md)
 - [A listener at another address could forward the node's proof](proof-names-no-address.md)
+- [Queries missed other dashes, fillers, half-width kana and words before a symbol](query-misses-variants.md)
 - [Queued one-shot tips added up to name their sender](queued-tips-add-up.md)
 - [Copies at the quiet pace counted as retries](quiet-copies-count-as-retries.md)
 - [A desk's queue outlasted its drain limit in a quiet network](quiet-desk-queue-is-slow.md)
+- [A higher `max_broadcast_rate` kept desks with a download budget from starting](raised-minimum-stops-desk.md)
+- [A corrupt leader stopped channels by sealing rapidly](rapid-seals-stop-channels.md)
 - [Read errors let liars advance a node's progress](read-errors-cause-silent-miss.md)
 - [A read outage erased delivery keys](read-outage-erases-delivery-keys.md)
 - [After a read outage, a desk failed feed tips that it had never sent](read-outage-fails-unsent-feed.md)
 - [A read outage hid an intact segment for good](read-outage-hides-intact-tips.md)
 - [Read errors during recovery deleted synced entries](read-outage-truncates-synced-entries.md)
+- [A retraction that was unreadable at a start stayed ignored](readable-retraction-stays-ignored.md)
 - [`readmit` listed two relays at one address](readmit-shares-address.md)
 - [A new desk was ready before its readers got any entry](ready-precedes-first-entries.md)
-- [A rebuilt index reordered a channel](rebuilt-index-lists-again.md)
+- [Open: A rebuilt index lists a replay again after a short history](rebuilt-index-lists-again.md)
 - [One relay that repeated a false claim on new links kept a restarted desk's channels busy](reconnecting-liar-blocks-channels.md)
 - [A member that kept reconnecting held a tip from chosen relays](reconnection-blocks-tip.md)
 - [`recover` succeeded without the network if the backup predated the first roster](recover-before-start-forks-network.md)
@@ -334,6 +402,9 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`recover` shut out the desks that `readmit` had returned](recover-undoes-readmit.md)
 - [`recover` with a roster one serial old readmitted a revoked desk](recover-undoes-revocation.md)
 - [`recover` took the name of the last desk that had joined, and dropped its revocation](recover-unnames-latest-member.md)
+- [A recovered service reported a stolen key, and stopped publishing](recovered-registry-is-superseded.md)
+- [`require_recovery` was off in half of the random schedules, and limited no wait](recovery-check-is-mostly-off.md)
+- [`recover` published the backup's shorter history](recovery-shortens-history.md)
 - [A refill of the log shuffled the newest tips](refill-shuffles-newest-tips.md)
 - [Relays that had refilled a full log gave a desk a needless gap](refilled-logs-claim-false-removal.md)
 - [Relays that refilled full logs failed a returning desk's delivered tip](refilled-logs-fail-delivered-tip.md)
@@ -348,6 +419,8 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`join --port` registered a port at which the node did not listen](rejoin-ignores-listen-address.md)
 - [A desk that had joined with `--relay no` got its address published at its next join](rejoin-publishes-address.md)
 - [`join --port` registered a relay at its own API port](rejoin-takes-api-port.md)
+- [A tip was accepted although no relay had it](relays-confirm-removed-tip.md)
+- [Relays confirmed checkpoints that a power loss then erased](relays-confirm-unsynced-checkpoints.md)
 - [The release archives lacked their dependencies' licence notices](release-lacks-licence-notices.md)
 - [Retention removed the indexes that a damaged key file needed](removal-before-key-repair-duplicates-tips.md)
 - [A successor's last bursts were futile without its failed predecessor](removed-successor-gets-no-resend.md)
@@ -357,14 +430,19 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A renewed tip whose listing lay in a gap stayed in the pool](renewal-from-a-gap-stays-pooled.md)
 - [A renewed tip hid its undelivered predecessor](renewal-hides-failed-predecessor.md)
 - [An honest desk renewed a tip for an earlier hour, and nodes delivered it twice](renewal-lowers-hour-and-duplicates-tip.md)
+- [The repeat of a correction reported the previous revision](repeat-gets-stale-revision.md)
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
 - [After a repeated `revoke` and a snapshot, `recover` revoked a desk that had returned](repeated-revoke-outlives-return.md)
 - [One member kept a tip from chosen relays](repeated-withdrawal-blocks-tip.md)
+- [A hidden question made `forward` report missing tips](replies-cause-false-gap.md)
+- [`replies` hid a missing question that preceded its tip in the log](replies-hide-earlier-gaps.md)
 - [`replies` and `search` printed an incomplete result without a word](replies-hide-gaps.md)
+- [One directory's requests exhausted another's memory](requests-exhaust-a-directory.md)
 - [The reserve did not cover the key files of many hours](reserve-too-small-for-key-files.md)
 - [A restart adopted a roster that the running desk had refused](restart-adopts-refused-roster.md)
 - [A stop just after a true gap added a false one](restart-after-gap-adds-false-gap.md)
 - [The second start after a restoration rejected all cursors again](restart-after-live-backup-rejects-cursors.md)
+- [Open: after a restart during a catch-up, the inbox lists the newest tip below older ones](restart-buries-newest-tip.md)
 - [After a restart, a feed's failed tip was never resent](restart-disables-feed-resend.md)
 - [A restart on a full disk made every write of the outbox fail](restart-exceeds-erasure-reserve.md)
 - [A restart forgot a tip's arrivals and that it was withheld](restart-forgets-exposure.md)
@@ -387,6 +465,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A restored pending tip forked its channel](restored-pending-tip-forks-after-gap.md)
 - [Retention could not free a full disk](retention-cannot-free-full-disk.md)
 - [A failed commit kept the disk full after retention had removed every entry](retention-leaves-disk-full.md)
+- [Retention undid a retraction](retention-undoes-retraction.md)
 - [A desk accepted a retired signing key as the join service](retired-key-serves-members.md)
 - [Six failed bursts named 13% of single tips](retried-single-tip-is-named.md)
 - [Retries went on until they named the sender](retries-name-sender.md)
@@ -396,6 +475,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Reused tokens closed honest links](reused-tokens-close-honest-links.md)
 - [A review gave a time gap to a node that had every tip](review-gives-needless-gap.md)
 - [A review after a flood could miss a tip for good](review-misses-tip.md)
+- [A correction's revision showed that its desk lacked the tip, and counted private answers](revision-shows-missing-tip.md)
 - [An accepted `set` blocked all rosters once a revocation left 999 members](revocation-below-1000-blocked.md)
 - [A revocation could take 2 s longer than twice the activation delay](revocation-exceeds-deadline.md)
 - [A revocation waits while 3 of 7 relays are down](revocation-waits-for-majority.md)
@@ -407,8 +487,11 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [256 revoked logins blocked `inbox` for a week](revoked-logins-block-inbox.md)
 - [Relays that were revoked while down formed their own network](revoked-majority-accepts-tips.md)
 - [A revoked majority accepts tips until it reaches the service](revoked-majority-without-service.md)
-- [A revoked desk kept reading through a relay with a full disk](revoked-reads-through-full-relay.md)
+- [Open: a revoked desk can read through a relay that restarts with a full disk](revoked-reads-through-full-relay.md)
 - [One link to a revoked relay let a restored backup undo that revocation](revoked-relay-confirms-backup.md)
+- [Open: `recover` trusts revoked relays if they are most of the backup's](revoked-relays-confirm-recovery.md)
+- [A token's waiting submission was sent after its revocation](revoked-token-still-broadcasts.md)
+- [A rolled-back directory never caught up, and said that it had](rolled-back-directory-stays-behind.md)
 - [One operator command under plain `sudo` stopped the service](root-command-stops-operator.md)
 - [A running node used the damaged bytes of its roster](roster-damage-stalls-running-node.md)
 - [A roster update blinded the lab's adversary](roster-update-blinds-adversary.md)
@@ -418,6 +501,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The lab excused a running sender that did not handle a submission](runner-excuses-running-sender.md)
 - [A running service suspended invitations without a warning](running-service-hides-suspension.md)
 - [Scenarios allowed stuck tips and needless gaps](scenarios-allow-stuck-tips.md)
+- [`search` failed at a desk that had skipped about 1,000 tips](search-fails-after-skipped-tips.md)
 - [Search missed words in another letter case or normal form](search-misses-letter-case.md)
 - [Search refused the tag that `tail` prints](search-refuses-printed-tag.md)
 - [An epoch inherited an index that had no hash](second-epoch-inherits-no-index.md)
@@ -428,7 +512,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`send` exited with 1 if the node restarted during its first request](send-exits-at-interrupted-status.md)
 - [`send` silently took the last of two channels](send-takes-last-channel.md)
 - [A sender seemed to announce its own message more often](sender-announces-more-often.md)
-- [Partly open: a dishonest sender can have its own tip delivered twice under one ID](sender-repeats-own-id.md)
+- [Open: a sender can have its own tip delivered twice under one ID](sender-repeats-own-id.md)
 - [A sender that had skipped its own broadcast sent it until it expired](sender-skips-own-broadcast.md)
 - [After growth to 1,000 members, a restored desk reused a sequence](sequence-reused-after-growth.md)
 - [Erasing disks one at a time gave false gaps](sequential-disk-loss-causes-gap.md)
@@ -447,6 +531,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A network that shrank below 1,000 members kept charging channels](shrunk-network-keeps-large-rules.md)
 - [A monitor that left out honest relays named retried single tips](shrunken-pools-name-retried-tips.md)
 - [A tip that waited through an outage named its sender by its hour](signed-hour-names-sender.md)
+- [One member could make every node open a file for each of thousands of hours](signed-hours-exhaust-descriptors.md)
 - [The simulator said "kept" while senders forgot their tips](sim-ends-before-sender-restart.md)
 - [When two desks caught up together, the inbox buried the newest tip](site-outage-buries-newest-tip.md)
 - [A backup to a hanging disk blocked `revoke`](slow-backup-blocks-revocation.md)
@@ -465,6 +550,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A feed at 20 tips/s was sometimes refused if its disk was slow](slow-syncs-refuse-feed.md)
 - [Colluders delayed an accepted tip by withdrawing it in turns](slow-withdrawals-delay-tip.md)
 - [A desk with 0.8 Mbit/s still congested its own downlink](slower-downlink-collapses.md)
+- [A neighbor's small frames caused unbounded work](small-frames-cause-unbounded-work.md)
 - [`revoke` succeeded on a restored snapshot, and the desk stayed a member](snapshot-ignores-revoke.md)
 - [A snapshot kept the confirmation of `recover --no-network`](snapshot-keeps-no-network-flag.md)
 - [`rotate-signing-key` on a snapshot left the network's signing key valid](snapshot-reuses-signing-range.md)
@@ -484,6 +570,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip that was submitted just after a freeze carried the old hour](stale-hour-after-freeze.md)
 - [A desk that restarted during its catch-up skipped the rest](stale-mark-skips-history.md)
 - [A relay with a lost host's longer roster served a revoked desk](stale-relay-serves-revoked-desk.md)
+- [The floor passed a tip before its acceptance](stall-counts-towards-history.md)
 - [After a loss of all logs and a backward step, running nodes got a gap every 2 minutes](step-back-after-loss-repeats-gaps.md)
 - [A step back of the clocks hid a rollback](step-back-hides-rollback.md)
 - [A backward clock step with a restart made a repeat a second broadcast](step-with-restart-defeats-stamp.md)
@@ -491,6 +578,8 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A listener on the port of a stopped tunnel could get the token](stopped-tunnel-reveals-token.md)
 - [Two messages left nodes catching up for a day](stored-gap-splits-network.md)
 - [The event stream delivered nothing behind nginx](stream-buffered-by-nginx.md)
+- [A stream with a query showed a retracted tip without its status](stream-omits-retracted-status.md)
+- [A stream refused the parameter `lastEventId`](stream-refuses-last-event-id-parameter.md)
 - [`send --strict` sent in a small network after its node had waited for a key](strict-send-ignores-small-network.md)
 - [A suspended desk could not withdraw its offer to relay](suspension-blocks-withdrawal.md)
 - [After a suspension, the inbox listed old tips first](suspension-lists-old-tips-first.md)
@@ -508,6 +597,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A roster that spanned the week's boundary skipped that week's token key](token-key-skips-week.md)
 - [Any listener on the node's port got its token and tips](token-sent-to-other-listener.md)
 - [A wait for tokens cut off desks of the previous release](token-wait-cuts-off-earlier-nodes.md)
+- [A token with a byte order mark was reported as a wrong listener](token-with-byte-order-mark.md)
 - [A loss that few relays knew of left no gap](too-few-holders-to-prove-a-loss.md)
 - [A minority kept the positions of an epoch that the chain had skipped](two-epochs-share-a-number.md)
 - [Two forgers gave readers false gaps](two-forgers-cause-time-gaps.md)
@@ -521,6 +611,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
 - [The steps after a break-in revived replaced keys](undo-revives-replaced-key.md)
+- [A successor that was delivered without its listing reordered a channel](unlisted-successor-reorders-channel.md)
 - [A key file that was lost as a whole blocked or repeated tips](unopenable-key-file-prevents-start.md)
 - [A watermark that one start could not open hid the loss of the log](unopenable-watermark-hides-erasure.md)
 - [After an import that printed nothing, the repeat marked every desk `new=no`](unprinted-import-marks-desks-old.md)
@@ -542,6 +633,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A page that opened at a waiting node did not announce the first gaps](waiting-page-misses-gap.md)
 - [Tips were late after most hosts had frozen for seconds](wall-clock-confirmed-late.md)
 - [A wrong clock step at half of the hosts split network time](wall-step-splits-network-time.md)
+- [A watch did not count an amendment that preceded its tip](watch-misses-early-amendment.md)
 - [`--metrics-address 0.0.0.0:7412` stopped the service](wildcard-metrics-stops-operator.md)
 - [A window uploaded more than b copies](window-exceeds-copy-limit.md)
 - [Windows: bad sectors were not recognized, and renames were not repeated](windows-disk-errors.md)
