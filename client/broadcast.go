@@ -28,7 +28,7 @@ const (
 // State is the stage of a stored broadcast.
 type State string
 
-// The states of a broadcast. Accepted and failed end a wait. Failed means that the node cannot
+// The states of a broadcast. All but pending end a wait. Failed means that the node cannot
 // confirm the broadcast, which may have been delivered or may be later.
 const (
 	StatePending  State = "pending"
@@ -36,6 +36,9 @@ const (
 	StateFailed   State = "failed"
 	// StateCancelled follows CancelBroadcast. The broadcast is never sent.
 	StateCancelled State = "cancelled"
+	// StateListed is final: the network has delivered the broadcast, but this node has learned that only after the relays'
+	// history ended. Nodes that were away meanwhile have a gap for it. Submitting it again would duplicate it.
+	StateListed State = "listed"
 )
 
 // Receipt describes a stored broadcast. ID and Tag are hexadecimal.
@@ -175,8 +178,8 @@ func (client *Client) GetReceipt(ctx context.Context, id string) (Receipt, error
 	return getJSON[Receipt](ctx, client, "/v1/broadcasts/"+url.PathEscape(id), nil)
 }
 
-// Broadcast stores submission at most once and waits until it is accepted or
-// failed, across restarts of the node. If ctx ends first, it returns the pending
+// Broadcast stores submission at most once and waits until it is no longer
+// pending, across restarts of the node. If ctx ends first, it returns the pending
 // receipt and no error.
 func (client *Client) Broadcast(ctx context.Context, submission Submission) (Receipt, error) {
 	receipt, err := client.StoreSubmission(ctx, submission)
@@ -186,7 +189,7 @@ func (client *Client) Broadcast(ctx context.Context, submission Submission) (Rec
 	return client.WaitUntilFinal(ctx, receipt)
 }
 
-// WaitUntilFinal polls a pending broadcast until it is accepted or failed, across
+// WaitUntilFinal polls a pending broadcast until its state changes, across
 // restarts of the node. If ctx ends first, it returns receipt and no error. At a
 // revoked desk it returns CodeRevoked with ErrOutcomeUnknown.
 func (client *Client) WaitUntilFinal(ctx context.Context, receipt Receipt) (Receipt, error) {

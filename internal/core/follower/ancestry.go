@@ -71,6 +71,7 @@ func (follower *Follower) setUnverified(unverified chain.Range, expectedHash cha
 
 // VerifyAncestors advances the check as far as the checkpoints are at hand.
 func (follower *Follower) VerifyAncestors() {
+	follower.rereadStored()
 	for count := 0; count < maxVerifiedCount && follower.unverified.End > 0; count++ {
 		unverified := follower.unverified
 		switch checkpoint, err := follower.LoadCheckpoint(unverified.End - 1); {

@@ -72,13 +72,6 @@ func (follower *Follower) IsCurrent(now clock.Instant, isCutOff bool) bool {
 	})
 }
 
-// WasRecentlyKept reports whether the floor had not passed position StaleTimeout ago. That matters after a long
-// outage of the directories, when it passes all earlier positions at once.
-func (follower *Follower) WasRecentlyKept(now clock.Network, position chain.Position) bool {
-	index := slices.IndexFunc(follower.recent, func(known arrival) bool { return position < known.Floor })
-	return position >= follower.head.Floor || follower.hasPrevious(index) && now.Sub(follower.recent[index].Time) <= StaleTimeout
-}
-
 // hasPrevious reports whether recent has the height before that at index.
 func (follower *Follower) hasPrevious(index int) bool {
 	return index > 0 && follower.recent[index-1].Height+1 == follower.recent[index].Height

@@ -28,6 +28,7 @@ type Follower struct {
 	hasConflict bool
 
 	ancestry
+	rereader       rereader
 	firstAbandoned chain.Position
 	undoer         Undoer
 }
@@ -49,6 +50,7 @@ func New(network keys.NetworkID, store Store, epoch *chain.Epoch, head *chain.Ch
 	} else if epoch != nil {
 		follower.head = &epoch.Base
 	}
+	follower.rereader = rereader{follower.GetStoredEnd(), maxRereadCount}
 	if unverified.End > 0 {
 		follower.setUnverified(chain.Range{First: unverified.First, End: follower.head.Listed.End}, follower.head.ExtendHistoryHash())
 	}

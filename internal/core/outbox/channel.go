@@ -20,6 +20,7 @@ const (
 	endRestored
 	endUnlisted
 	endCancelled
+	endUnlocated
 )
 
 func (cause endCause) newError() error {
@@ -32,6 +33,7 @@ func (cause endCause) newError() error {
 		endFailure:     "one of its broadcasts has failed",
 		endRestored:    "this node was restored from a backup, which may lack the channel's latest broadcasts",
 		endCancelled:   "one of its broadcasts was cancelled",
+		endUnlocated:   "this node was away for longer than the network's history, and has missed the listings of its broadcasts",
 		endUnlisted:    "the network's directories have no record of its last broadcast",
 	}[cause])
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"treecast/internal/core/follower"
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -14,9 +15,9 @@ const (
 	// deadlineTolerance lets a deadline that falls on the start of a round apply to
 	// that round, although the clock's offset has moved since it was set.
 	deadlineTolerance = 100 * time.Millisecond
-	// maxRepeatCount bounds the trees that the directories can draw from a sender. A repeat ends
-	// when the message returns again, or after one series of bursts unless it is that of an orphan.
-	maxRepeatCount = 2
+	// After promptRepeatCount repeats, each further one doubles the retry delay. Directories can thus draw
+	// no more trees from a sender than colluders that drop them (backoff.go).
+	promptRepeatCount = 2
 	// lastVerdictTimeout is how long a node that has resumed awaits the verdict on a message that it can no longer
 	// send, or whose listing may lie in a gap.
 	lastVerdictTimeout = 2 * time.Minute
@@ -35,6 +36,7 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 	outbox.followChain(now)
 	outbox.advanceChannelCheck(now)
 	outbox.writer.scheduleWrite(now.Network)
+	outbox.finishListedInGaps()
 	predecessors := map[message.Tag]*entry{}
 	for _, pending := range outbox.entries {
 		if pending.Receipt.State != StatePending {
@@ -51,7 +53,7 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 func (outbox *Outbox) advanceBroadcast(now clock.Instant, pending, predecessor *entry) {
 	outbox.reviewEmissions(pending)
 	if outbox.isAcceptanceDue(now, pending) && pending.phase != phaseSending && predecessor == nil {
-		outbox.acceptBroadcast(now.Network, pending)
+		outbox.acceptBroadcast(pending)
 		return
 	}
 	if !outbox.conditions.IsBeyondFaultBound {
@@ -75,15 +77,14 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 		return // A failed read is no evidence, so a later Tick decides.
 	}
 	pending.decideAt, pending.recoveredDecideAt = now.Local.Add(roster.ToDuration(outbox.Roster.Parameters.RetryDelayMs)), clock.Never
-	if outbox.isVerdictOverdueAfterGap(now.Local, pending, predecessor) {
-		outbox.failInGap(pending)
+	if outbox.decideAfterGap(now.Local, pending, predecessor) {
 		return
 	}
 	if pending.phase == phaseReturned || !outbox.conditions.isReady() || !outbox.isScanned(pending.Search.Position) {
 		return
 	}
 	// After an outage of the chain, the hour closes only hours later. Running directories would have listed the message by now.
-	if outbox.needsRenewal(pending) && !outbox.canSend(pending) && outbox.Inbox.Chain.IsFresh(now.Local) && now.Local.Sub(outbox.resumedAt) > lastVerdictTimeout {
+	if outbox.needsRenewal(pending) && !outbox.canSend(pending) && outbox.Inbox.Chain.IsFresh(now.Local) && outbox.wasReady && now.Local.Sub(outbox.resumedAt) > lastVerdictTimeout {
 		pending.IsWithheld = true
 	}
 	if outbox.failIfUnlistable(pending, predecessor) {
@@ -95,30 +96,25 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 			pending.phase = phaseWaiting
 		}
 	case outbox.conditions.IsBacklogged: // The message may be among those that the node has yet to download.
-	case outbox.awaitsImport(pending), outbox.mayBeForgotten(pending) && !outbox.Inbox.Chain.IsFresh(now.Local):
+	case outbox.awaitsImport(pending):
 	case pending.phase != phaseDropped:
 		pending.phase = phaseDue
 	case outbox.isRepeatDue(now, pending, predecessor):
-		pending.isOrphanRepeat, pending.wasPredecessorFinal = pending.rejection.reason == chain.ReasonOrphan, predecessor == nil
-		pending.phase, pending.repeatCount, pending.rejection = phaseDue, pending.repeatCount+1, rejection{}
-		pending.seriesCount, pending.recoveredSeriesCount = 0, 0
+		outbox.beginRepeat(pending, predecessor)
 	}
 }
 
-// isVerdictOverdueAfterGap reports whether running directories have ignored a pooled message whose listing may lie in
-// this node's gap or in a loss. Nodes that have delivered a listed message do not pool it again, so it would never get a verdict.
-func (outbox *Outbox) isVerdictOverdueAfterGap(now clock.Local, pending, predecessor *entry) bool {
-	followed := outbox.Inbox.Chain
-	mayBeListed := pending.Search.Result == SearchGapBeforeSending || pending.Search.Result != SearchListed && outbox.mayBeLost(pending)
-	if pending.phase != phaseReturned || !mayBeListed || predecessor != nil || !outbox.conditions.isReady() ||
-		!followed.IsFresh(now) || followed.Head().Import.IsOpen || !outbox.isScanned(pending.Search.Position) {
-		pending.verdictDueAt = 0
-		return false
+// beginRepeat takes a broadcast from phaseDropped to phaseDue. It then has bursts until it returns again.
+func (outbox *Outbox) beginRepeat(dropped, predecessor *entry) {
+	dropped.repeatCount, dropped.ignoredRepeatCount, dropped.seriesCount = dropped.repeatCount+1, dropped.ignoredRepeatCount+1, 0
+	if dropped.rejection.reason != 0 || !outbox.mayBeIgnored(dropped) {
+		dropped.ignoredRepeatCount, dropped.unansweredCount = 0, 0
 	}
-	if pending.verdictDueAt < outbox.resumedAt.Add(lastVerdictTimeout) { // It is unset, or a pause has intervened.
-		pending.verdictDueAt = now.Add(lastVerdictTimeout)
+	if !dropped.IsPublic {
+		dropped.seriesCount = float64(max(dropped.repeatCount-promptRepeatCount, 0))
 	}
-	return now >= pending.verdictDueAt
+	dropped.phase, dropped.rejection, dropped.recoveredSeriesCount = phaseDue, rejection{}, dropped.seriesCount
+	dropped.wasPredecessorFinal = predecessor == nil
 }
 
 // awaitsImport reports whether an earlier release may have sent pending, whose log the chain has yet to list.
@@ -131,8 +127,8 @@ func (outbox *Outbox) awaitsImport(pending *entry) bool {
 func (outbox *Outbox) observeReturn(pending *entry) error {
 	switch {
 	case pending.Search.Result == SearchListed, outbox.Inbox.IsPooled(pending.Receipt.ID):
-		pending.phase = phaseReturned
-	case pending.phase == phaseReturned, pending.rejection.reason != 0, pending.repeatCount > 0 && pending.recoveredSeriesCount >= 1 && !pending.isOrphanRepeat:
+		pending.phase, pending.unansweredCount = phaseReturned, 0
+	case pending.phase == phaseReturned, pending.rejection.reason != 0:
 		pending.phase = phaseDropped
 	case pending.phase != phaseDropped && pending.repeatCount == 0:
 		found, err := outbox.Inbox.FindLogged(pending.Message.Fingerprint(), pending.Message.Form())
@@ -148,16 +144,23 @@ func (outbox *Outbox) observeReturn(pending *entry) error {
 // isRepeatDue reports whether a broadcast in phaseDropped is sent again now.
 func (outbox *Outbox) isRepeatDue(now clock.Instant, dropped, predecessor *entry) bool {
 	switch {
-	case dropped.repeatCount >= maxRepeatCount && !dropped.IsPublic, now.Local < dropped.repeatAt:
+	case now.Local < dropped.repeatAt, dropped.rejection.reason == chain.ReasonListed:
 		return false
 	case predecessor == nil:
 		return true
 	case predecessor.phase == phaseDropped:
 		return false
-	// The last repeat of an orphan awaits its predecessor, because it could be set aside again before that.
-	case predecessor.repeatCount > dropped.repeatCount && (dropped.repeatCount+1 < maxRepeatCount || dropped.rejection.reason != chain.ReasonOrphan):
+	// The last prompt repeat of an orphan awaits its predecessor, because it could be set aside again before that.
+	case predecessor.repeatCount > dropped.repeatCount && (dropped.repeatCount+1 < promptRepeatCount || dropped.rejection.reason != chain.ReasonOrphan):
 		return true
 	}
 	// The directories list an orphan with its predecessor, if they run.
 	return predecessor.phase == phaseReturned && (dropped.rejection.reason != chain.ReasonOrphan || !outbox.Inbox.Chain.IsFresh(now.Local))
+}
+
+// awaitsDirectories reports whether a burst of e could achieve nothing until checkpoints arrive again, or make room in the pools.
+func (outbox *Outbox) awaitsDirectories(e *entry) bool {
+	needsListing := inbox.NeedsListing(e.Message)
+	return needsListing && !outbox.Inbox.HasBufferRoom(outbox.conditions.areTokensRequired()) ||
+		!outbox.Inbox.Chain.IsFresh(outbox.tickedAt) && (needsListing && e.repeatCount > 0 || e.hasGap() && !e.IsCancellable)
 }

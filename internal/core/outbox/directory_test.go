@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/chain"
@@ -101,6 +102,15 @@ func (f *fixture) confirmSpread() {
 func (f *fixture) rejectMessage(rejected *message.Message, reason chain.Reason) {
 	f.directory.rejections = []chain.Rejection{{ID: rejected.ID(), Hour: rejected.Hour(), Reason: reason}}
 	f.publishCheckpoint()
+}
+
+// runWithCheckpoints runs for roundCount rounds, in which the head stays fresh.
+func (f *fixture) runWithCheckpoints(roundCount int) {
+	for end := f.round + roundCount; f.round < end; f.runUntil(f.round + 1) {
+		if !f.Inbox.Chain.IsFresh(f.getTime().Local.Add(2 * time.Second)) {
+			f.publishCheckpoint()
+		}
+	}
 }
 
 // skipHistory moves the floor past a checkpoint that the node lacks.

@@ -42,14 +42,14 @@ func TestAcceptanceIsReportedOnlyOnceItIsStored(t *testing.T) {
 }
 
 func TestFailedWriteUndoesAnAcceptance(t *testing.T) {
-	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateFailed} {
+	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateListed} {
 		f := newFixture(t)
 		sent := f.submit("")
 		f.runUntil(burstSize)
 		f.receive(sent)
 		f.confirmSpread()
 		for ; f.round < 100; f.round++ {
-			if f.round == 50 && expected == outbox.StateFailed {
+			if f.round == 50 && expected == outbox.StateListed {
 				f.skipHistory()
 			}
 			f.publishCheckpoint()
@@ -91,9 +91,9 @@ func TestClosureErasesTheTagOfFinalBroadcastsAndKeepsTheirKeys(t *testing.T) {
 	f.receive(accepted)
 	f.confirmSpread()
 	f.runUntil(acceptRound)
-	f.submitMany(submissions[outbox.StateFailed], 1)
+	failed := f.submitMany(submissions[outbox.StateFailed], 1)[0]
 	f.runUntil(f.round + 1)
-	f.skipHistory()
+	f.rejectMessage(failed, chain.ReasonSequenceTaken)
 	f.runUntil(100)
 	f.closeChannel("a")
 	f.store()
@@ -112,17 +112,20 @@ func TestClosureErasesTheTagOfFinalBroadcastsAndKeepsTheirKeys(t *testing.T) {
 }
 
 func TestBroadcastThatBecomesFinalAfterItsChannelsClosureKeepsNoTag(t *testing.T) {
-	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateFailed} {
+	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateListed, outbox.StateFailed} {
 		f := newFixture(t)
 		pending := f.submit("a")
 		f.closeChannel("a")
 		f.store()
-		if f.restart(); expected == outbox.StateAccepted {
-			f.receive(pending)
-			f.confirmSpread()
-		} else {
+		if f.restart(); expected == outbox.StateFailed {
 			f.runUntil(decisionRound)
 			f.skipHistory()
+			f.runWithCheckpoints(200)
+		} else {
+			f.receive(pending)
+			if f.confirmSpread(); expected == outbox.StateListed {
+				f.skipHistory()
+			}
 		}
 		f.runUntil(f.round + acceptRound)
 		f.assertState(pending, expected)

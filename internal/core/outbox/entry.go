@@ -52,6 +52,11 @@ type transmission struct {
 	// verdictDueAt is 0 unless the message is pooled after a gap, while the directories run.
 	verdictDueAt clock.Local
 
+	// unansweredCount is the bursts since the message last returned, while it may have been listed already (gap.go).
+	unansweredCount float64
+	// ignoredRepeatCount is the repeats in a row, meanwhile, that followed no verdict.
+	ignoredRepeatCount int
+
 	burst      burst
 	burstCount int
 	// burstStartedAt is 0 before this process's first burst.
@@ -59,11 +64,9 @@ type transmission struct {
 	// repeatCount is the number of times that the broadcast has gone from phaseDropped to phaseDue. It does not before repeatAt.
 	repeatCount int
 	repeatAt    clock.Local
-	// isOrphanRepeat: the latest repeat follows chain.ReasonOrphan. Nodes pool such a message again, so only lost trees keep it from returning.
-	isOrphanRepeat bool
 	// wasPredecessorFinal applied when the latest repeat began.
 	wasPredecessorFinal bool
-	// orphanedHeight is that of the first chain.ReasonOrphan of such a repeat, or 0. A public broadcast is repeated without limit.
+	// orphanedHeight is that of the first chain.ReasonOrphan of such a repeat, or 0.
 	orphanedHeight chain.Height
 	// rejection is zero unless a checkpoint has set the message aside since the latest repeat.
 	rejection rejection

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,9 +9,6 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
-
-// gapSeriesCount series without a return show that Renewal.IsUnsent was wrong, and that the network has the message.
-const gapSeriesCount = 2
 
 // WithholdingReason describes the state in which Outbox.HasWithheld is true.
 const WithholdingReason = "a broadcast has failed because sending it any further would have revealed its sender; " +
@@ -67,10 +63,10 @@ func (outbox *Outbox) isAcceptanceDue(now clock.Instant, pending *entry) bool {
 	return timer.isDue
 }
 
-// acceptBroadcast fails a broadcast below the floor instead. Acceptance promises it to every online desk, and one that was away cannot fetch it any more.
-func (outbox *Outbox) acceptBroadcast(now clock.Network, accepted *entry) {
-	if accepted.acceptance.isLate && !outbox.Inbox.Chain.WasRecentlyKept(now, accepted.Search.Position) {
-		outbox.failInGap(accepted)
+// acceptBroadcast does not accept a broadcast below the floor. Acceptance promises it to every online desk, and one that was away cannot fetch it any more.
+func (outbox *Outbox) acceptBroadcast(accepted *entry) {
+	if accepted.Search.Position < outbox.Inbox.Chain.Head().Floor {
+		outbox.finishListed(accepted)
 		return
 	}
 	outbox.updateRemaining(&accepted.Receipt)
@@ -95,13 +91,9 @@ func (outbox *Outbox) undoAcceptances() {
 // The message must be neither pooled nor listed up to the head.
 func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	head, result, rejected := outbox.Inbox.Chain.Head(), pending.Search.Result, pending.rejection
-	// The chain lacks a predecessor that is final here, even after a repeat, and has discarded the orphan.
-	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && (pending.wasPredecessorFinal || pending.repeatCount >= maxRepeatCount) &&
-		head.Height > cmp.Or(pending.orphanedHeight, rejected.height)+chain.OrphanLifetime
-	isExhausted := pending.phase == phaseDropped && pending.repeatCount >= maxRepeatCount && predecessor == nil && rejected.reason == 0
+	// The chain lacks a predecessor that was final here before the latest repeat, and has discarded the orphan.
+	isOrphaned := rejected.reason == chain.ReasonOrphan && predecessor == nil && pending.orphanedHeight != 0 && head.Height > pending.orphanedHeight+chain.OrphanLifetime
 	switch {
-	case result == SearchGapAfterSending, result == SearchGapBeforeSending && (pending.recoveredSeriesCount >= gapSeriesCount || isExhausted), isExhausted && outbox.mayBeLost(pending):
-		outbox.failInGap(pending)
 	case rejected.reason == chain.ReasonSequenceTaken:
 		outbox.handleFork(pending.Receipt.Tag, pending.Receipt.Sequence)
 	case result == SearchOpen && outbox.followsUnindexed(pending):
@@ -113,26 +105,16 @@ func (outbox *Outbox) failIfUnlistable(pending, predecessor *entry) bool {
 	return pending.isFinal()
 }
 
-// mayBeLost reports whether an epoch may have voided a listing of pending, after which all nodes have removed the message.
-func (outbox *Outbox) mayBeLost(pending *entry) bool {
-	return outbox.Inbox.GetLoss().Head.ReplicatedTime > pending.SubmittedAt
-}
-
-// mayBeForgotten reports whether Renewal.IsUnsent may be wrong, and nodes have dropped the key since. Only a verdict then prevents a second delivery.
-func (outbox *Outbox) mayBeForgotten(pending *entry) bool {
-	return pending.Search.Result == SearchGapBeforeSending && !pending.IsCancellable &&
-		pending.Message.Hour()+outbox.Inbox.GetRenewalSpan() < outbox.Inbox.Chain.Head().FirstOpenHour
-}
-
-// failInGap fails a broadcast that is probably listed, so its successors go on. Its channel
-// stays open if the listing is known, or the outcome of a pending successor will show it.
-func (outbox *Outbox) failInGap(pending *entry) {
-	outbox.amendChannel(pending.Receipt.Tag, func(channel *Channel) {
-		if channel.Listed.Sequence == 0 || pending.Search.Result != SearchListed && channel.Last.Sequence == pending.Receipt.Sequence {
-			channel.eraseKey(endFailure)
+// finishListed ends a broadcast that is listed, but cannot be accepted any more. A channel without any
+// known position ends, because this node could not notice a fork of it.
+func (outbox *Outbox) finishListed(listed *entry) {
+	outbox.amendChannel(listed.Receipt.Tag, func(channel *Channel) {
+		if channel.Listed.Sequence == 0 {
+			channel.eraseKey(endUnlocated)
 		}
 	})
-	outbox.finishBroadcast(pending, StateFailed)
+	outbox.updateRemaining(&listed.Receipt)
+	outbox.finishBroadcast(listed, StateListed)
 }
 
 // failChannel ends the channel with tag, and fails its broadcasts from firstSequence on, which cannot be listed.
@@ -153,7 +135,7 @@ func (outbox *Outbox) failChannel(tag message.Tag, firstSequence uint32) {
 func (outbox *Outbox) finishBroadcast(finished *entry, state State) {
 	finished.Receipt.State, finished.isOutcomeUnstored, finished.transmission = state, true, transmission{}
 	finished.Message, finished.SubmittedAt, finished.Renewal, finished.Search, finished.ArrivalCount = nil, 0, Renewal{}, Search{}, 0
-	finished.IsLinked, finished.IsCancellable = false, false
+	finished.IsLinked, finished.IsSigned, finished.IsCancellable = false, false, false
 }
 
 // forgetReceipts erases the receipts whose lifetime has ended.

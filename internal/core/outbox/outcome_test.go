@@ -20,13 +20,13 @@ func (f *fixture) submitAndReturn(channel string) *message.Message {
 	return sent
 }
 
-// failInGap returns a broadcast that has failed because its listing may lie below the floor.
+// failInGap returns a broadcast that has failed because its listing may lie below the floor, and its repeats get no verdict.
 func (f *fixture) failInGap(channel string) *message.Message {
 	f.t.Helper()
 	sent := f.submit(channel)
 	f.runUntil(f.round + burstSize)
 	f.skipHistory()
-	f.runUntil(f.round + 100)
+	f.runWithCheckpoints(200)
 	f.assertState(sent, outbox.StateFailed)
 	return sent
 }
@@ -160,20 +160,25 @@ func TestOmittedBroadcastIsNeitherRetriedNorAccepted(t *testing.T) {
 	f.assertAttempts(sent, 1, 2)
 }
 
-func TestDirectoriesCanCauseOnlyTwoRepeats(t *testing.T) {
-	f := newFixture(t)
+// Colluders that drop every tree draw as many (TestTreesThatReachTheLeavesAreBoundedOverALifetime).
+func TestDirectoriesCauseTwoPromptRepeatsAndBoundedTrees(t *testing.T) {
+	f, conditions := newAnonymousFixture(t), ready
+	f.Roster.Parameters.MessageLifetimeHours, conditions.ArrivalProbability = 24, 1
+	f.SetConditions(conditions)
 	sent := f.submitAndReturn("")
-	for seenCount := 0; f.round < 1000; f.runUntil(f.round + 1) {
+	for seenCount := 0; f.round < 24*roundsPerHour; f.runUntil(f.round + 1) {
 		if count := len(f.attemptRounds[sent.ID()]); count > seenCount {
 			seenCount = count
 			f.receive(sent)
 			f.rejectMessage(sent, chain.ReasonHour)
 		}
 	}
-	if f.assertState(sent, outbox.StatePending); len(f.attemptRounds[sent.ID()]) != 3*burstSize {
-		t.Errorf("attempts were sent in rounds %v; expected 3 bursts", f.attemptRounds[sent.ID()])
+	rounds := f.attemptRounds[sent.ID()]
+	if earlyCount, _ := slices.BinarySearch(rounds, 1000); earlyCount > 12*burstSize || len(rounds) > 200 || slices.Max(rounds) < 22*roundsPerHour {
+		t.Errorf("attempts were sent in rounds %v; expected at most 12 bursts in 1,000 s, and 200 attempts until the expiry", rounds)
 	}
-	f.round, f.directory.header.FirstOpenHour = 3*roundsPerHour, startHour+1
+	f.assertState(sent, outbox.StatePending)
+	f.round, f.directory.header.FirstOpenHour = 30*roundsPerHour, startHour+1
 	f.publishCheckpoint()
 	f.runUntil(f.round + retryRounds)
 	f.assertState(sent, outbox.StateFailed)
@@ -192,13 +197,6 @@ func TestOrphanIsRepeatedOnlyIfItIsNotListedWithItsPredecessor(t *testing.T) {
 			t.Errorf("the orphan was sent in rounds %v; expected %d bursts", f.attemptRounds[sent[1].ID()], expectedBurstCount)
 		}
 		f.assertAcceptedOnReturn(sent[1])
-	}
-}
-
-func TestBroadcastWhoseListingMayLieInAGapFailsWithoutARepeat(t *testing.T) {
-	f := newFixture(t)
-	if f.assertAttempts(f.failInGap("a"), 1, 2); f.stored.Records[0].Message != nil {
-		t.Error("the failed message is still stored")
 	}
 }
 
@@ -403,13 +401,14 @@ func TestBroadcastThatSeemsNotToHaveLeftIsNotDeliveredAgain(t *testing.T) {
 	f.signCheckpoint(sent) // The desk has crashed between its cell and the next write.
 	outages["restart"](f, 1000*roundsPerHour)
 	f.skipHistory()
+	f.directory.isRunning = true
 	repeated := f.runUntilSent(sent)[0]
 	f.receive(repeated) // This log stands for any that has dropped the key.
 	f.rejectMessage(repeated, chain.ReasonListed)
 	if f.runUntil(f.round + 30); f.log.GetMessage(f.log.End()-1) != nil {
 		t.Errorf("the listed message is delivered again with hour %d", repeated.Hour())
 	}
-	f.assertState(sent, outbox.StateFailed)
+	f.assertState(sent, outbox.StateListed)
 }
 
 func TestSuccessorIsNotAcceptedWhileItsPredecessorsCheckpointIsMissing(t *testing.T) {
@@ -452,9 +451,9 @@ func TestRepeatOfAnOrphanLastsUntilItReturns(t *testing.T) {
 	f.runUntil(2 * burstSize)
 	f.rejectMessage(sent[1], chain.ReasonOrphan)
 	f.assertAcceptedOnReturn(sent[0])
-	f.runUntil(600)
+	f.runWithCheckpoints(600)
 	clear(f.attemptRounds)
-	if f.runUntil(1200); len(f.attemptRounds[sent[1].ID()]) == 0 {
+	if f.runWithCheckpoints(600); len(f.attemptRounds[sent[1].ID()]) == 0 {
 		t.Error("the orphan has no more attempts, although none has returned")
 	}
 	f.assertAcceptedOnReturn(sent[1])
@@ -509,7 +508,7 @@ func TestSenderThatReturnsAfterTheFloorHasPassedItsBroadcastDoesNotAcceptIt(t *t
 	f.assertState(sent, outbox.StatePending)
 	f.skipHistory()
 	f.runUntil(f.round + 5)
-	f.assertState(sent, outbox.StateFailed)
+	f.assertState(sent, outbox.StateListed)
 }
 
 func TestSenderWithAnErasedLogDoesNotAcceptBelowTheFloor(t *testing.T) {
@@ -521,7 +520,7 @@ func TestSenderWithAnErasedLogDoesNotAcceptBelowTheFloor(t *testing.T) {
 	f.restore(f.stored)
 	f.skipHistory()
 	f.runUntil(30)
-	f.assertState(sent, outbox.StateFailed)
+	f.assertState(sent, outbox.StateListed)
 }
 
 func TestSenderWhoseHeadsAllArriveLateAccepts(t *testing.T) {
@@ -563,7 +562,7 @@ func TestNeighborsCannotTimeTheAcceptanceAfterAPause(t *testing.T) {
 }
 
 func TestOldHeadDoesNotCountAsCurrentWhileTheChainsTimeIsAhead(t *testing.T) {
-	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateFailed} {
+	for _, expected := range []outbox.State{outbox.StateAccepted, outbox.StateListed} {
 		f := newFixture(t)
 		f.directory.header.Time = f.getTime().Network.Add(time.Hour)
 		sent := f.submitAndReturn("")
@@ -573,7 +572,7 @@ func TestOldHeadDoesNotCountAsCurrentWhileTheChainsTimeIsAhead(t *testing.T) {
 		f.round += 100 // The process is paused, and its socket keeps a reply.
 		f.fetchCheckpoints(buffered)
 		f.runUntil(f.round + 40)
-		if f.assertState(sent, outbox.StatePending); expected == outbox.StateFailed {
+		if f.assertState(sent, outbox.StatePending); expected == outbox.StateListed {
 			f.skipHistory()
 		}
 		for range 3 * effectRounds {
@@ -614,7 +613,8 @@ func TestGapThatEndsBeforeASubmissionDoesNotFailIt(t *testing.T) {
 	f.assertAcceptedOnReturn(sent)
 }
 
-func TestBroadcastIsAcceptedAfterAnOutageOfTheDirectoriesThatOutlastsTheHistory(t *testing.T) {
+// A desk that has just returned could no longer fetch it.
+func TestBroadcastIsOnlyListedIfTheFloorPassesItWithinTheEffectDelay(t *testing.T) {
 	f := newAnonymousFixture(t)
 	sent := f.submitAndReturn("")
 	f.publishCheckpoint(sent)
@@ -623,7 +623,7 @@ func TestBroadcastIsAcceptedAfterAnOutageOfTheDirectoriesThatOutlastsTheHistory(
 	f.directory.header.Floor = unpublished.Listed.End
 	f.fetchCheckpoints(unpublished, f.signCheckpoint())
 	f.runUntil(f.round + 2*effectRounds)
-	f.assertState(sent, outbox.StateAccepted)
+	f.assertState(sent, outbox.StateListed)
 }
 
 // Nodes with the same gap pool the message below their bar, and drop it after a minute.
@@ -654,7 +654,10 @@ func TestChannelOutlastsAFailureInAGapIfASuccessorIsPending(t *testing.T) {
 			f.signCheckpoint(failed)
 		}
 		f.skipHistory()
-		f.runUntil(f.round + decisionRound)
+		f.receive(successor)
+		for end := f.round + 300; f.finalRounds[failed.ID()] == 0 && f.round < end; {
+			f.runWithCheckpoints(1)
+		}
 		f.assertState(failed, outbox.StateFailed)
 		f.publishCheckpoint(failed)
 		f.assertAcceptedOnReturn(successor)

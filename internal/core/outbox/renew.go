@@ -63,6 +63,11 @@ func (outbox *Outbox) getExpiry(hour message.Hour) clock.Network {
 	return (hour + 1 + outbox.getLifetime()).Start()
 }
 
+// getFirstHour returns the earliest hour for which a message is renewed.
+func (outbox *Outbox) getFirstHour() message.Hour {
+	return max(message.GetHour(outbox.readyAt.Network), outbox.Inbox.Chain.Head().FirstOpenHour)
+}
+
 // getLastHour returns the latest hour for which pending can be renewed. Nodes keep a key only that long,
 // which does not bind a message that has never left.
 func (outbox *Outbox) getLastHour(pending *entry) message.Hour {
@@ -77,18 +82,19 @@ func (outbox *Outbox) getLastHour(pending *entry) message.Hour {
 
 // needsRenewal reports whether the present version of pending must not leave any more.
 func (outbox *Outbox) needsRenewal(pending *entry) bool {
-	isExpiring := outbox.readyAt.Network.Add(expiryMargin) >= outbox.getExpiry(pending.Message.Hour())
+	// A rebuilt index closes hours that have not expired.
+	isExpiring := outbox.readyAt.Network.Add(expiryMargin) >= outbox.getExpiry(pending.Message.Hour()) || pending.Message.Hour() < outbox.Inbox.Chain.Head().FirstOpenHour
 	if outbox.hidesPassedHour(pending.IsUnlimited) {
 		return pending.Message.IsRenewable() && (isExpiring || outbox.hasPassedHour(pending))
 	}
 	// Its last version can leave for as long as the chain keeps its hour open.
-	return pending.Message.IsRenewable() && isExpiring && message.GetHour(outbox.readyAt.Network) <= outbox.getLastHour(pending)
+	return pending.Message.IsRenewable() && isExpiring && outbox.getFirstHour() <= outbox.getLastHour(pending)
 }
 
 // canSend reports whether pending has a version that may leave, or can get one.
 func (outbox *Outbox) canSend(pending *entry) bool {
 	if outbox.needsRenewal(pending) {
-		return !pending.IsWithheld && message.GetHour(outbox.readyAt.Network) <= outbox.getLastHour(pending)
+		return !pending.IsWithheld && outbox.getFirstHour() <= outbox.getLastHour(pending)
 	}
 	return !pending.IsWithheld && pending.Message.Hour() >= outbox.Inbox.Chain.Head().FirstOpenHour
 }
@@ -96,7 +102,7 @@ func (outbox *Outbox) canSend(pending *entry) bool {
 // renewChannel renews first and its successors, for one hour. They are sent only once that is
 // stored, because a later successor must not refer to an earlier version.
 func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
-	tag, hour := first.Receipt.Tag, outbox.drawHour(now)
+	tag, hour := first.Receipt.Tag, max(outbox.drawHour(now), outbox.getFirstHour())
 	var pending []*entry
 	for _, waiting := range outbox.entries[slices.Index(outbox.entries, first):] {
 		if waiting.Receipt.Tag == tag && !waiting.isFinal() {

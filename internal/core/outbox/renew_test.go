@@ -143,7 +143,7 @@ func TestBurstThatASuspensionInterruptsEndsBeforeTheNodeIsReady(t *testing.T) {
 	f.assertAttempts(waiting, 1)
 }
 
-func TestAfterATimeGapOnlyABroadcastThatNeverLeftIsSent(t *testing.T) {
+func TestAfterATimeGapABroadcastIsSentWhetherOrNotItHasLeft(t *testing.T) {
 	f := newRenewingFixture(t)
 	for _, name := range []string{"queued", "cut off", "left", "restored"} {
 		t.Log(name)
@@ -161,14 +161,14 @@ func TestAfterATimeGapOnlyABroadcastThatNeverLeftIsSent(t *testing.T) {
 		}
 		f.stored.IsRestored = name == "restored"
 		outages["restart"](f, 8*roundsPerHour)
-		f.skipHistory()
-		if sent := f.runUntilSent(waiting); name == "left" || name == "restored" {
-			f.assertAttempts(waiting)
-			f.assertState(waiting, outbox.StateFailed)
-		} else {
-			f.assertRenewed(sent...)
-			f.assertAcceptedOnReturn(sent...)
+		if isUnsent := f.stored.Records[0].Renewal.IsUnsent; isUnsent != (name != "left") {
+			t.Errorf("IsUnsent is %t", isUnsent)
 		}
+		f.skipHistory()
+		f.directory.isRunning = true
+		sent := f.runUntilSent(waiting)
+		f.assertRenewed(sent...)
+		f.assertAcceptedOnReturn(sent...)
 	}
 }
 
@@ -192,14 +192,16 @@ func TestFewNewMessagesLookRenewedAndASuccessorFollowsAPendingPredecessor(t *tes
 	}
 }
 
-func TestBroadcastThatIsRenewedAfterAGapFailsAfterTwoSeriesDespiteARestart(t *testing.T) {
+func TestBroadcastThatIsRenewedAfterAGapFailsIfIgnoredDespiteARestart(t *testing.T) {
 	f := newRenewingFixture(t)
 	waiting := f.submit("")
 	outages["restart"](f, 8*roundsPerHour)
 	f.skipHistory()
+	f.directory.isRunning = true
 	f.assertRenewed(f.runUntilSent(waiting)...)
 	f.restart()
-	f.runUntil(f.round + 200)
+	f.runUntilSent(waiting)
+	f.runWithCheckpoints(200)
 	f.assertState(waiting, outbox.StateFailed)
 }
 
@@ -316,6 +318,7 @@ func TestBroadcastThatIsPooledAfterAGapFailsOnlyIfRunningDirectoriesIgnoreIt(t *
 	waiting := f.submit("")
 	outages["restart"](f, 8*roundsPerHour)
 	f.skipHistory()
+	f.directory.isRunning = true
 	f.receive(f.runUntilSent(waiting)[0])
 	f.directory.pool = nil
 	runDirectory := func(roundCount int) {
@@ -332,7 +335,7 @@ func TestBroadcastThatIsPooledAfterAGapFailsOnlyIfRunningDirectoriesIgnoreIt(t *
 	f.assertState(waiting, outbox.StateFailed)
 }
 
-func TestBroadcastThatIsRenewedBeforeItsGapIsKnownFailsAfterTwoSeries(t *testing.T) {
+func TestBroadcastThatIsRenewedBeforeItsGapIsKnownFailsIfIgnored(t *testing.T) {
 	f := newRenewingFixture(t)
 	waiting := f.submit("")
 	missed := f.signCheckpoint(waiting) // The desk has crashed between its cell and the next write.
@@ -341,6 +344,8 @@ func TestBroadcastThatIsRenewedBeforeItsGapIsKnownFailsAfterTwoSeries(t *testing
 	f.restart()
 	f.directory.header.Floor, f.directory.header.FloorTime = missed.Listed.End, missed.Time
 	f.fetchCheckpoints(f.signReplication())
-	f.runUntil(f.round + 200)
+	f.directory.isRunning = true
+	f.runUntilSent(waiting)
+	f.runWithCheckpoints(200)
 	f.assertState(waiting, outbox.StateFailed)
 }

@@ -26,6 +26,8 @@ type scanner struct {
 	head chain.Header
 	// scanned has the positions that need no further search. Those that the node still fetches are holes in it.
 	scanned chain.RangeSet
+	// damaged is the part of scanned whose stored checkpoints could not be read.
+	damaged chain.RangeSet
 	// channelsScannedEnd is Snapshot.ScannedEnd.
 	channelsScannedEnd chain.Position
 }
@@ -165,10 +167,25 @@ func (outbox *Outbox) scanStoredCheckpoints() {
 			next = checkpoint.Listed.End
 		case !followed.IsVerified(hole.First): // VerifyAncestors has it fetched.
 			next = followed.GetUnverified().End
-		default: // It lies below the floor or is damaged. A request for it would expose this node.
-			outbox.recordGap(hole.Intersect(chain.Range{End: max(followed.Head().Floor, hole.First+1)}))
+		case hole.First < followed.Head().Floor:
+			outbox.recordGap(hole.Intersect(chain.Range{End: followed.Head().Floor}))
+		case followed.IsRereading(): // That has it fetched.
+			return
+		default: // A request for a damaged checkpoint would expose this node.
+			damaged := chain.Range{First: hole.First, End: hole.First + 1}
+			outbox.scanner.damaged.Add(damaged)
+			outbox.recordGap(damaged)
 		}
 	}
+}
+
+// rescanDamaged searches the damaged checkpoints again, because the node fetches one that its inbox or a neighbor needs.
+func (outbox *Outbox) rescanDamaged() {
+	s := &outbox.scanner
+	for _, damaged := range s.damaged {
+		s.scanned.Remove(damaged)
+	}
+	s.damaged = nil
 }
 
 // recordGap gives up the search of positions whose checkpoints this node cannot read.
@@ -225,7 +242,7 @@ func (outbox *Outbox) scanRejections(now clock.Instant, head *chain.Checkpoint) 
 		switch own := outbox.entriesByID[rejected.ID]; {
 		case own == nil || own.isFinal() || own.Search.Result == SearchListed || !rejected.AppliesTo(own.Message.Hour()):
 		case rejected.Reason == chain.ReasonListed:
-			own.Search.Result = SearchGapAfterSending
+			own.Search.Result, own.rejection = SearchGapAfterSending, rejection{rejected.Reason, head.Height}
 		default:
 			own.rejection, own.repeatAt = rejection{rejected.Reason, head.Height}, min(now.ToLocal(head.Time), now.Local).Add(repeatDelay)
 			if rejected.Reason == chain.ReasonOrphan && own.wasPredecessorFinal && own.orphanedHeight == 0 {

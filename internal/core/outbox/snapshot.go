@@ -77,12 +77,12 @@ func (outbox *Outbox) listDurableRecords() []Record {
 		switch {
 		case included.isStoring():
 			record.Receipt.State = StatePending
-		case record.Receipt.State != StateFailed || !record.IsChannelClosed || pendingTags[record.Receipt.Tag]:
+		case record.Receipt.State != StateFailed && record.Receipt.State != StateListed || !record.IsChannelClosed || pendingTags[record.Receipt.Tag]:
 		case record.Sealed == SealedReceipt{}:
 			continue
 		default:
 			// A sealed receipt without a record would mean accepted, so a record with a random ID and tag remains.
-			record = Record{Receipt: Receipt{State: StateFailed}, Sealed: record.Sealed}
+			record = Record{Receipt: Receipt{State: record.Receipt.State}, Sealed: record.Sealed}
 			_, _ = outbox.Random.Read(record.Receipt.ID[:]) // Source.Read never fails
 			_, _ = outbox.Random.Read(record.Receipt.Tag[:])
 		}

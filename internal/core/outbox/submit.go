@@ -91,9 +91,10 @@ func (outbox *Outbox) buildRecord(now clock.Network, channel Channel, submission
 	}
 	record := Record{
 		Message: signed, SubmittedAt: now, Search: Search{Position: outbox.getSearchStart()},
-		IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal, IsLinked: submission.IsLinked, IsCancellable: !submission.MayHaveLeft,
+		IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal,
+		IsLinked: submission.IsLinked, IsSigned: submission.IsSigned, IsCancellable: !submission.MayHaveLeft,
 	}
-	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring}
+	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring, Owner: submission.Owner}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()
 		switch {
@@ -152,7 +153,7 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 		reason = conditions.NoTreeReason
 	case outbox.isQueueFull(channel.IsPublic):
 		reason = "too many of this node's broadcasts are pending"
-	case !outbox.Inbox.HasPoolRoom(needsToken):
+	case !outbox.Inbox.HasPoolRoom(needsToken), channel.Last.Sequence > 0 && !outbox.Inbox.HasBufferRoom(needsToken):
 		reason = "too many of the network's broadcasts await the directories"
 	case needsToken && channel.IsPublic:
 		reason = "the network is rationing broadcasts, and public channels pause meanwhile"

@@ -52,11 +52,19 @@ type Submission struct {
 	// IsLinked: readers can link the broadcast to others outside its channel, so it travels in a window.
 	// An anonymous channel reserves a part of its budget for those.
 	IsLinked bool
+	// IsSigned: the broadcast names this desk to its recipient, so it must not leave together with the others after a hold.
+	IsSigned bool
+	// Owner is copied to the Receipt.
+	Owner Owner
 	// MayHaveLeft: an earlier process may have sent the same message, so it cannot be cancelled.
 	MayHaveLeft bool
 	// EncodePayload, if not nil, returns the payload of the next message of channel, or a refusal. Payload then only identifies repeats.
 	EncodePayload func(channel Channel) ([]byte, error)
 }
+
+// Owner is an opaque mark of the client that has submitted a broadcast. It is stored as long as the
+// broadcast's ID is stored unencrypted, and is zero in a record from before file version 7.
+type Owner [16]byte
 
 // Seed is the same in all requests of one submission. A repeat whose first request a rollback
 // of the disk has erased thus gets the same ID, which inboxes deliver once.
@@ -71,7 +79,7 @@ type Seed struct {
 // State is the stage of a stored broadcast.
 type State uint8
 
-// The states of a broadcast. Accepted and failed are final.
+// The states of a broadcast, which are stored. Those after StatePending are final.
 const (
 	// StateStoring: the outbox write is in progress. Nothing has been sent.
 	StateStoring State = iota
@@ -86,11 +94,14 @@ const (
 	StateRefused
 	// StateCancelled: its submitter has withdrawn it before it left.
 	StateCancelled
+	// StateListed: the chain lists it, but the floor has passed it before this node could accept it.
+	// It has been delivered, except at nodes that have a gap for it.
+	StateListed
 )
 
 // String returns the state's name in the API.
 func (state State) String() string {
-	return [...]string{"storing", "pending", "accepted", "failed", "refused", "cancelled"}[state]
+	return [...]string{"storing", "pending", "accepted", "failed", "refused", "cancelled", "listed"}[state]
 }
 
 // UnlimitedRemaining is Receipt.Remaining for an unlimited channel.
@@ -106,6 +117,7 @@ type Receipt struct {
 	State     State
 	// HasSpread: the broadcast is pending, and gossip had carried it at the latest decision. It is never stored.
 	HasSpread bool
+	Owner     Owner
 }
 
 // Errors of a refused Submission, which is not stored and never sent. Returned
@@ -228,7 +240,7 @@ type Search struct {
 
 // Record is the durable state of one broadcast.
 type Record struct {
-	// Receipt.State is pending, accepted or failed.
+	// Receipt.State is neither storing nor refused.
 	Receipt Receipt
 	// Message is nil unless the broadcast is pending.
 	Message *message.Message
@@ -249,8 +261,8 @@ type Record struct {
 	ArrivalCount float64
 	// IsChannelClosed: the channel is closed, so a final broadcast keeps no ID or tag on disk.
 	IsChannelClosed bool
-	// IsLinked is that of the Submission, while the broadcast is pending.
-	IsLinked bool
+	// IsLinked and IsSigned are those of the Submission, while the broadcast is pending.
+	IsLinked, IsSigned bool
 	// IsCancellable: the broadcast is pending, and no burst of it has ever started.
 	IsCancellable bool
 }

@@ -56,6 +56,8 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	switch receipt.State {
 	case outbox.StateAccepted:
 		writeJSON(writer, http.StatusCreated, converted)
+	case outbox.StateListed:
+		writeJSON(writer, http.StatusOK, converted)
 	case outbox.StatePending:
 		// HTTP clients repeat a request after a 5xx status, which would be another broadcast.
 		writeJSON(writer, http.StatusAccepted, converted)

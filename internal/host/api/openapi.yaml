@@ -36,6 +36,9 @@ paths:
         content:
           application/octet-stream: {schema: {type: string, format: binary, minLength: 1, maxLength: 4096}}
       responses:
+        "200":
+          description: Listed. The broadcast has been delivered, except at nodes that were away for longer than the history. Do not submit it again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         "201":
           description: Accepted. The network no longer needs this node to deliver the broadcast.
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
@@ -468,7 +471,7 @@ components:
       required: [id, state, tag, sequence, remaining]
       properties:
         id: {$ref: "#/components/schemas/Digest"}
-        state: {type: string, enum: [pending, accepted, failed, cancelled]}
+        state: {type: string, enum: [pending, accepted, listed, failed, cancelled]}
         revision: {type: integer, minimum: 1, description: "Orders the corrections and retractions of one tip. Only the answer to a submission has it."}
         linked_count: {type: integer, minimum: 1, description: "The broadcasts that have spent the leak budget of the secret's tip. Only the answer to a submission has it."}
         is_tip_unknown: {type: boolean, description: "Present if the node has no tip with the secret of this answer or amendment, so that may be mistyped. Only the answer to a submission has it."}

@@ -31,6 +31,10 @@ const (
 	exitBusy    = 75 // EX_TEMPFAIL of sysexits.h
 )
 
+// errListed ends a command whose broadcast has been delivered, but can no longer be accepted.
+var errListed = errors.New("the broadcast has been delivered, so do not send it again; it is not accepted, " +
+	"because the relays' history has passed it, and desks that were away have a gap for it")
+
 // errStillPending ends a command that leaves a stored broadcast unfinished.
 var errStillPending = errors.New("the broadcast is not accepted yet")
 
@@ -128,7 +132,7 @@ func getExitCode(err error) int {
 		return exitSuccess
 	case client.GetErrorCode(err) == client.CodeRevoked:
 		return exitFailure
-	case errors.Is(err, errStillPending), errors.Is(err, client.ErrOutcomeUnknown):
+	case errors.Is(err, errStillPending), errors.Is(err, errListed), errors.Is(err, client.ErrOutcomeUnknown):
 		return exitPending
 	case client.GetErrorCode(err) == client.CodeBusy, client.GetErrorCode(err) == client.CodeSubmissionExpired:
 		return exitBusy

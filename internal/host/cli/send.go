@@ -129,13 +129,15 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	if receipt, err = nodeClient.WaitUntilFinal(waitCtx, receipt); err != nil {
 		return err
 	}
-	if submission.Kind == client.KindRetraction && receipt.State == client.StateAccepted {
+	if submission.Kind == client.KindRetraction && (receipt.State == client.StateAccepted || receipt.State == client.StateListed) {
 		file.recordRetraction()
 	}
 	command.printReceipt(submission, receipt)
 	switch receipt.State {
 	case client.StateAccepted:
 		return nil
+	case client.StateListed:
+		return errListed
 	case client.StateCancelled:
 		return errors.New("the broadcast was cancelled before it left this node")
 	case client.StatePending:

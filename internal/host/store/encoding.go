@@ -22,7 +22,7 @@ func getFormatVersion(magic string) uint32 {
 		return 3
 	}
 	if magic == outboxMagic {
-		return 6
+		return 7
 	}
 	return 1
 }

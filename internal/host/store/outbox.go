@@ -63,12 +63,12 @@ type storedRenewal struct {
 }
 
 // listPendingFlags returns the fields that storedRenewal.Flags holds, lowest bit first.
-func listPendingFlags(record *outbox.Record) [3]*bool {
-	return [...]*bool{&record.Renewal.IsUnsent, &record.IsLinked, &record.IsCancellable}
+func listPendingFlags(record *outbox.Record) [4]*bool {
+	return [...]*bool{&record.Renewal.IsUnsent, &record.IsLinked, &record.IsCancellable, &record.IsSigned}
 }
 
 // storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun follows it.
-// Version 5 ends with a storedLogLosses, and version 6 with a storedScan, the list of short outages and a storedHoldInterval.
+// Version 5 ends with a storedLogLosses, and later ones with a storedScan, the list of short outages and a storedHoldInterval.
 type storedOutboxTrailer struct {
 	IsRestored, IsFromCleanStop bool
 	Nonces                      outboxNonces
@@ -114,6 +114,8 @@ type storedRecordTail struct {
 	Renewal     storedRenewal
 	// Version 5 has a storedLogLosses instead of Search.
 	Search storedSearch
+	// Versions before 7 lack Owner.
+	Owner outbox.Owner
 }
 
 // storedRecord is the fixed-size part of an outbox.Record. The message and a storedRecordTail follow it.
@@ -218,6 +220,9 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 		}
 	}
 	tail = byteOrder.AppendUint64(append(tail, flags, byte(stored.Search.Result)), uint64(stored.Search.Position))
+	if receipt.Owner != (outbox.Owner{}) {
+		tail = append(tail, receipt.Owner[:]...)
+	}
 	// The fields of a pending record can change, and a full disk has no room for it to grow.
 	if stored.Receipt.State != outbox.StatePending {
 		tail = bytes.TrimRight(tail, "\x00")
@@ -331,7 +336,7 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 		decoded.Message, input.err = message.ParseTrusted(network, encoded)
 	}
 	decodeRecordFields(input, version, &decoded)
-	if decoded.Receipt.State > outbox.StateCancelled {
+	if decoded.Receipt.State > outbox.StateListed {
 		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)
 	}
 	if decoded.Search.Result > outbox.SearchGapAfterSending {
@@ -342,14 +347,17 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 
 // decodeRecordTail reads the size and the bytes of a storedRecordTail, and restores its trailing zeros.
 func decodeRecordTail(input *decoder, version uint32, decoded *outbox.Record) {
-	maxSize := binary.Size(storedRecordTail{})
-	searchOffset := maxSize - binary.Size(storedSearch{})
-	if version == 5 {
+	padded := make([]byte, binary.Size(storedRecordTail{}))
+	searchOffset, maxSize := len(padded)-len(outbox.Owner{})-binary.Size(storedSearch{}), len(padded)
+	switch version {
+	case 5:
 		maxSize = searchOffset + len(storedLogLosses{})
+	case 6:
+		maxSize -= len(outbox.Owner{})
 	}
-	padded, size := make([]byte, maxSize), int(decodeValue[uint8](input))
-	if size > len(padded) {
-		input.err = fmt.Errorf("a record's tail has %d bytes; expected at most %d", size, len(padded))
+	size := int(decodeValue[uint8](input))
+	if size > maxSize {
+		input.err = fmt.Errorf("a record's tail has %d bytes; expected at most %d", size, maxSize)
 		return
 	}
 	for index := range size {
@@ -384,6 +392,7 @@ func (tail storedRecordTail) copyTo(record *outbox.Record) {
 	record.IsPublic, record.IsUnlimited, record.SubmittedAt = tail.Flags.IsPublic, tail.Flags.IsUnlimited, tail.SubmittedAt
 	record.IsChannelClosed, record.IsWithheld, record.ArrivalCount = tail.Exposure.IsChannelClosed, tail.Exposure.IsWithheld, tail.Exposure.ArrivalCount
 	record.Renewal, record.Search = outbox.Renewal{Key: tail.Renewal.Key, FirstHour: tail.Renewal.FirstHour}, outbox.Search(tail.Search)
+	record.Receipt.Owner = tail.Owner
 	for bit, isSet := range listPendingFlags(record) {
 		*isSet = tail.Renewal.Flags&(1<<bit) != 0
 	}

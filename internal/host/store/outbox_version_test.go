@@ -97,14 +97,25 @@ func TestOutboxOfVersion5IsReadWithoutPositions(t *testing.T) {
 	requireOutboxFile(t, "testdata/outbox-version-5", newVersion5Snapshot(t))
 }
 
-func TestOutboxOfVersion6HasFixedBytes(t *testing.T) {
+func newVersion6Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot := newVersion5Snapshot(t)
 	snapshot.Epoch, snapshot.ScannedEnd, snapshot.ShortOutages = 24, 25, []outbox.Outage{{From: 26, Until: 27}}
 	snapshot.HoldInterval = outbox.HoldInterval{From: 28, Until: 29, IsSuspended: true}
 	snapshot.Channels[0].Listed = outbox.ChannelListing{Sequence: 28, Position: 29}
 	snapshot.Channels[0].UnmeteredCount = 0x4020
 	snapshot.Records[0].Search = outbox.Search{Result: outbox.SearchListed, Position: 30}
-	expected := requireOutboxFile(t, "testdata/outbox-version-6", snapshot)
+	return snapshot
+}
+
+func TestOutboxOfVersion6IsReadWhole(t *testing.T) {
+	requireOutboxFile(t, "testdata/outbox-version-6", newVersion6Snapshot(t))
+}
+
+func TestOutboxOfVersion7HasFixedBytes(t *testing.T) {
+	snapshot := newVersion6Snapshot(t)
+	snapshot.Records[0].IsSigned, snapshot.Records[0].Receipt.Owner = true, outbox.Owner{31}
+	snapshot.Records = append(snapshot.Records, outbox.Record{Receipt: outbox.Receipt{State: outbox.StateListed, Owner: outbox.Owner{32}}})
+	expected := requireOutboxFile(t, "testdata/outbox-version-7", snapshot)
 	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
 }
 

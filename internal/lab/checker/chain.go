@@ -153,8 +153,8 @@ type placement struct {
 	isListed bool
 	// isAmbiguous: it is listed or replicated in a branch of a permitted fork.
 	isAmbiguous bool
-	// position is that of the latest listing.
-	position chain.Position
+	// position is that of the latest listing. A rebuilt index can list a broadcast again after lowestPosition.
+	position, lowestPosition chain.Position
 }
 
 // listingIndex is the chain as the last epoch has it.
@@ -179,7 +179,7 @@ func (epoch signedEpoch) getIndexStart() chain.Position {
 
 // checkListings checks invariant 3.
 func (checker *Checker) checkListings(report *Report) listingIndex {
-	index := listingIndex{slices.Repeat([]placement{{listedAt: forever, replicatedAt: forever}}, len(checker.broadcasts)), map[chain.Position]message.ID{}}
+	index := listingIndex{slices.Repeat([]placement{{listedAt: forever, replicatedAt: forever, lowestPosition: chain.MaxPosition}}, len(checker.broadcasts)), map[chain.Position]message.ID{}}
 	lastEpoch := checker.chain.epochs[len(checker.chain.epochs)-1]
 	positions, successors := map[message.ID]epochPosition{}, map[chain.Position]chain.Position{}
 	var repeated, misplaced finding
@@ -191,7 +191,7 @@ func (checker *Checker) checkListings(report *Report) listingIndex {
 			if isHonest {
 				placed := &index.placements[number]
 				placed.listedAt, placed.isListed, placed.position = min(placed.listedAt, checkpoint.at), placed.isListed || isValid, position
-				placed.isAmbiguous = placed.isAmbiguous || isAmbiguous
+				placed.isAmbiguous, placed.lowestPosition = placed.isAmbiguous || isAmbiguous, min(placed.lowestPosition, position)
 			}
 			if isAmbiguous {
 				continue

@@ -104,6 +104,8 @@ type broadcast struct {
 	isUnreachable bool
 	// isRenewed: a peer has delivered a renewed version. Only the simulator records it.
 	isRenewed bool
+	// isReportedListed: outcomeFailed stands for outbox.StateListed.
+	isReportedListed bool
 	// isBudgetEnd is scenario.Plan.IsBudgetEnd.
 	isBudgetEnd bool
 	// storedAt is the time of the first receipt, and receipt its content.
@@ -199,8 +201,8 @@ func (checker *Checker) RecordReceipt(number int, at time.Duration, receipt outb
 		record.outcome = outcomePending
 	case outbox.StateAccepted:
 		record.outcome, record.acceptedAt = outcomeAccepted, at
-	case outbox.StateFailed:
-		record.outcome, record.rejectedAt = outcomeFailed, at
+	case outbox.StateFailed, outbox.StateListed:
+		record.outcome, record.rejectedAt, record.isReportedListed = outcomeFailed, at, receipt.State == outbox.StateListed
 	case outbox.StateRefused:
 		checker.RecordRefusal(number, at, RefusalStorage)
 	}

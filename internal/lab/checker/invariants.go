@@ -51,7 +51,7 @@ func (checker *Checker) checkInvariants(report *Report) {
 		return
 	}
 	report.addViolation("I2", "signatures of directories that had not synced the listed messages", checker.chain.unsynced)
-	report.addViolation("I9", "broadcasts repeated more than twice after their return", checker.chain.repeated)
+	report.addViolation("I9", "broadcasts repeated more than twice after their return, without a drop and a growing delay", checker.chain.repeated)
 	report.addViolation("I11", "tables beyond their bound", checker.chain.oversized)
 	checker.chain.sortCheckpoints()
 	checker.checkHeaders(report)
@@ -129,7 +129,7 @@ func (checker *Checker) couldConfirm(recorder *Recorder, number int, placed plac
 
 // checkOutcomes checks the second half of invariant 4, and invariants 6, 8 and 10.
 func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
-	var unreplicated, earlyDeliveries, failed, earlyAcceptances finding
+	var unreplicated, earlyDeliveries, failed, falseListings, earlyAcceptances finding
 	for number, placed := range placements {
 		record := &checker.broadcasts[number]
 		switch isAccepted := record.outcome == outcomeAccepted; {
@@ -139,6 +139,10 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 			unreplicated.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		case isAccepted && record.outcomeNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay/2:
 			earlyAcceptances.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
+		case record.outcome == outcomeFailed && record.isReportedListed:
+			if placed.replicatedAt > record.rejectedAt || !checker.hasFloorReached(floorClaim{at: record.rejectedAt, floor: placed.lowestPosition + 1}) {
+				falseListings.add(1, "broadcast %d at %.1f s", number, record.rejectedAt.Seconds())
+			}
 		case record.outcome == outcomeFailed && placed.isListed && !checker.mayFailListed(number, placed):
 			failed.add(1, "broadcast %d, listed at %.1f s and failed at %.1f s", number, placed.listedAt.Seconds(), record.rejectedAt.Seconds())
 		}
@@ -149,6 +153,7 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 	report.addViolation("I4", "broadcasts accepted before a checkpoint had replicated them", unreplicated)
 	report.addViolation("I6", "successors delivered without a position", earlyDeliveries)
 	report.addViolation("I8", "failed broadcasts that are listed, although their sender could know that in time", failed)
+	report.addViolation("I8", "broadcasts reported as listed below the floor that are not", falseListings)
 	report.addViolation("I10", "broadcasts accepted before the moment that all nodes compute", earlyAcceptances)
 }
 

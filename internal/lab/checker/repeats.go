@@ -4,10 +4,14 @@ import (
 	"time"
 
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 )
 
-// maxRepeatCount repeats the protocol's bound on what one process sends of a broadcast after its return.
-const maxRepeatCount = 2
+// These repeat the protocol's bounds on what one process sends of a broadcast after its return.
+const (
+	promptRepeatCount = 2
+	maxRetryDelay     = 5 * time.Minute
+)
 
 // repeats follows a broadcast within one process of its sender.
 type repeats struct {
@@ -16,6 +20,10 @@ type repeats struct {
 	// round is that of the latest return or counted attempt.
 	round uint64
 	count int
+	// repeatRound is that of the latest counted attempt, and spreadCount those that hasSpread should have prevented.
+	repeatRound uint64
+	spreadCount int
+	isViolated  bool
 }
 
 // RecordSpread records what the receipt of a pending broadcast says as its sender emits the trees of round.
@@ -36,7 +44,8 @@ func (checker *Checker) ResetRepeats(number int) {
 }
 
 // RecordAttempt checks invariant 9 for a cell of round that has carried the message with id to a leaf. A repeat lasts
-// until the next return, but each attempt counts by itself while its sender reports that the message has spread.
+// until the next return, but each attempt counts by itself while its sender reports that the message has spread. After
+// promptRepeatCount repeats, each further one doubles the least time until the next.
 func (checker *Checker) RecordAttempt(id message.ID, round uint64) {
 	number, isHonest := checker.numbers[id]
 	if !isHonest {
@@ -46,7 +55,15 @@ func (checker *Checker) RecordAttempt(id message.ID, round uint64) {
 	if round <= state.round || !state.hasSpread && !state.awaitsRepeat {
 		return
 	}
-	if state.round, state.awaitsRepeat, state.count = round, false, state.count+1; state.count == maxRepeatCount+1 {
+	if state.hasSpread {
+		state.spreadCount++
+	}
+	parameters, doublingCount := &checker.plan.Parameters, state.count-promptRepeatCount-1
+	isEarly := doublingCount >= 0 &&
+		time.Duration(round-state.repeatRound)*roster.ToDuration(parameters.RoundMs) < min(roster.ToDuration(parameters.RetryDelayMs)<<min(doublingCount, 16), maxRetryDelay)
+	state.round, state.repeatRound, state.awaitsRepeat, state.count = round, round, false, state.count+1
+	if (isEarly || state.spreadCount > promptRepeatCount) && !state.isViolated {
+		state.isViolated = true
 		checker.chain.repeated.add(1, "broadcast %d", number)
 	}
 }

@@ -28,6 +28,7 @@ var refusalByCode = map[client.ErrorCode]checker.Refusal{
 var stateByName = map[client.State]outbox.State{
 	client.StatePending:  outbox.StatePending,
 	client.StateAccepted: outbox.StateAccepted,
+	client.StateListed:   outbox.StateListed,
 	client.StateFailed:   outbox.StateFailed,
 }
 

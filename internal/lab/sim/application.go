@@ -132,7 +132,7 @@ func (peer *peer) handleReceipt(receipt outbox.Receipt) {
 	if receipt.Remaining == 0 && peer.simulation.plan.IsBudgetEnd(open.number, receipt.Sequence) {
 		peer.simulation.channelNames.RecordEnd(open.channel)
 	}
-	if receipt.State == outbox.StateAccepted || receipt.State == outbox.StateFailed {
+	if receipt.State == outbox.StateAccepted || receipt.State == outbox.StateFailed || receipt.State == outbox.StateListed {
 		status := peer.getStatus()
 		peer.observeCheckpoints(append(status.Chain.Unreplicated, status.Chain.HeadCheckpoint)...)
 		peer.simulation.checker.RecordOutcomeTime(open.number, status.Time.Network)

@@ -77,7 +77,7 @@ func (node *Node) addName(err error) error {
 
 func checkOutcomes(tips Tips) error {
 	for _, tip := range tips {
-		if state := tip.receipt.State; !tip.mayBeLost && (state == client.StateFailed || state == StateForgotten && tip.receipt.ID != "") {
+		if state := tip.receipt.State; !tip.mayBeLost && (state == client.StateFailed || state == client.StateListed || state == StateForgotten && tip.receipt.ID != "") {
 			return fmt.Errorf("%s was stored; expected accepted", tip.describe())
 		}
 	}

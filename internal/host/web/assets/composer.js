@@ -19,7 +19,7 @@ const getDraft = () => getElement('draft');
 const getMaxSize = () => (getElement('accepts-replies').checked ? MAX_FRAMED_SIZE : MAX_PAYLOAD_SIZE);
 
 const labelByState = {
-  saving: 'Saving', pending: 'Pending', accepted: 'Accepted', busy: 'Busy', refused: 'Not sent', failed: 'Failed', unknown: 'Outcome unknown',
+  saving: 'Saving', pending: 'Pending', accepted: 'Accepted', listed: 'Listed', busy: 'Busy', refused: 'Not sent', failed: 'Failed', unknown: 'Outcome unknown',
   cancelled: 'Cancelled', closing: 'Closing the channel', closed: 'Channel closed', open: 'Channel not closed',
 };
 
@@ -108,6 +108,7 @@ function renderDraft() {
 
 const explanationByFinalState = {
   accepted: 'The network has the tip and delivers it to all members.',
+  listed: 'The tip has been delivered, except to members that were away for long. Do not send it again.',
   cancelled: 'The tip has not left this desk, and is erased.',
   failed: 'Treecast could not confirm delivery. Some members may have the tip.',
   unknown: 'The tip may have been sent. Look for it under “All tips” before you send it again.',

@@ -29,6 +29,7 @@ export function showNewSecret(container, description) {
 
 const textByState = {
   accepted: 'Accepted. The network has it.',
+  listed: 'It has been delivered, except to members that were away for long.',
   cancelled: 'It was cancelled.',
   failed: 'Treecast could not confirm delivery.',
   unknown: 'It may or may not have been sent.',

@@ -68,7 +68,7 @@ export class Submission {
     }
   }
 
-  // Returns the state accepted, failed, cancelled or unknown. After a restart, only the key finds a reported acceptance.
+  // Returns the state accepted, listed, failed, cancelled or unknown. After a restart, only the key finds a reported acceptance.
   async waitUntilFinal(receipt, reportPending) {
     let hasSpread = receipt.has_spread;
     while (receipt.state === 'pending') {
