@@ -88,6 +88,10 @@ func TestExcusesCoverOnlyTheirOwnCase(t *testing.T) {
 			f.plan.RequiresRecovery, f.plan.Retention.MaxSizeMiB, f.plan.Parameters.HistoryMiB = true, 1, 1
 			f.store(oneShot, outbox.StateFailed)
 		}},
+		{"failure after the history of a broadcast that reached nobody", "P5 broadcasts that failed within their lifetime", func(f *fixture) {
+			f.setHistory(5 * second)
+			f.store(oneShot, outbox.StateFailed)
+		}},
 		{"gap at a peer that was never away", "P1 gaps although", func(f *fixture) {
 			f.setHistory(45 * second)
 			f.recorders[0].RecordTimeGap(second, 20*second)

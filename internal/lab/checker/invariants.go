@@ -167,7 +167,7 @@ func (checker *Checker) mayFailListed(number int, placed placement) bool {
 	hasNewEpoch := slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool { return pending.from < signed.at && signed.at < pending.until })
 	// After an even split, the side that counts as cut off can have the majority.
 	wasInMinority := !checker.isMinorityCutOff(interval{placed.replicatedAt, placed.replicatedAt})
-	return hasNewGap || (hasNewEpoch || wasInMinority || !sender.isPresentThroughout(pending)) &&
+	return (hasNewGap || hasNewEpoch || wasInMinority || !sender.isPresentThroughout(pending)) &&
 		checker.hasFloorReached(floorClaim{at: pending.until, floor: placed.position + 1})
 }
 

@@ -17,7 +17,7 @@ func (checker *Checker) checkRecovery(report *Report, reaches []reach, excesses 
 	for number := range historyEnds {
 		historyEnds[number] = min(historyEnds[number], checker.broadcasts[number].submittedAt+history)
 	}
-	checker.checkFailures(report, historyEnds)
+	checker.checkFailures(report, reaches, historyEnds)
 	checker.checkGaps(report, excesses, historyEnds, end)
 	if len(checker.chain.epochs) > 0 { // Only the simulator knows the directories of each moment.
 		obstacles := slices.Concat[[]interval](excesses, checker.losses, checker.findLoads(), checker.scriptedFaults)
@@ -38,10 +38,10 @@ func (checker *Checker) hasInjectors() bool {
 
 // checkFailures permits a failure after the broadcast's lifetime, a loss of logs, or a failure of its predecessor.
 // One that has reached a peer may also fail once the history can have ended.
-func (checker *Checker) checkFailures(report *Report, historyEnds []time.Duration) {
+func (checker *Checker) checkFailures(report *Report, reaches []reach, historyEnds []time.Duration) {
 	lifetime := checker.getLeastLifetime()
 	firstTimes, hasFailed := map[message.Tag]time.Duration{}, map[message.Tag]bool{}
-	var retained finding
+	var retained, unsent finding
 	for number := range checker.broadcasts {
 		record := &checker.broadcasts[number]
 		tag := record.receipt.tag
@@ -55,10 +55,13 @@ func (checker *Checker) checkFailures(report *Report, historyEnds []time.Duratio
 		case hasFailed[tag], record.rejectedAt >= record.submittedAt+lifetime, checker.losses.overlap(interval{firstTimes[tag], record.rejectedAt}):
 		case record.rejectedAt < historyEnds[number]:
 			retained.add(1, "broadcast %d, submitted at %.1f s and failed at %.1f s", number, record.submittedAt.Seconds(), record.rejectedAt.Seconds())
+		case reaches[number].deliveredCount == 0:
+			unsent.add(1, "broadcast %d, submitted at %.1f s and failed at %.1f s", number, record.submittedAt.Seconds(), record.rejectedAt.Seconds())
 		}
 		hasFailed[tag] = true
 	}
 	report.addViolation("P5", "broadcasts that failed although retention removed nothing", retained)
+	report.addViolation("P5", "broadcasts that failed within their lifetime and reached nobody", unsent)
 }
 
 // checkGaps permits a gap only at a peer that had no DeliveryDeadline below the fault bound to fetch what it lacks
