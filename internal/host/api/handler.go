@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/rand"
 	_ "embed"
 	"encoding/json"
 	"fmt"
@@ -64,7 +65,7 @@ func NewHandler(token, sessionDirectory string, backend Backend, log Storage) ht
 }
 
 func newHandler(token, sessionDirectory string, backend Backend, log Storage) *handler {
-	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: &namespacedBackend{Backend: backend}, log: log}
+	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: &namespacedBackend{backend, rand.Text()}, log: log}
 	handler.watches = &watchTable{storage: log}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSend, submissionParameterNames, handler.serveSubmission},

@@ -104,7 +104,7 @@ func TestSubmissionReachesBackendUnchanged(t *testing.T) {
 	if _, err := newFixture(t, backend).client.Submit(t.Context(), submission, 5*time.Second); err != nil {
 		t.Fatal(err)
 	}
-	expected := []outbox.Submission{{Payload: payload, Channel: "a&b ö", IsUnlimited: true, IsNewChannel: true, IdempotencyKey: "key"}}
+	expected := []outbox.Submission{{Payload: payload, Channel: "a&b ö", IsUnlimited: true, IsNewChannel: true, IdempotencyKey: "key", Owner: backend.submissions[0].Owner}}
 	if !reflect.DeepEqual(backend.submissions, expected) || backend.lastTimeout != 5*time.Second {
 		t.Errorf("backend got %v with timeout %s", backend.submissions, backend.lastTimeout)
 	}

@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/hmac"
+	"crypto/rand"
 	"errors"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,16 +16,11 @@ import (
 	"treecast/internal/format/message"
 )
 
-// ownerSweepInterval bounds the time for which memory has an ID that the outbox has erased.
-const ownerSweepInterval = 30 * time.Second
-
 // namespacedBackend shows each caller only its own part of the outbox.
 type namespacedBackend struct {
 	Backend
-
-	mutex sync.Mutex
-	// ownerMACs has a MAC under the sender's namespaceKey for each receipt of a named token. It is never stored.
-	ownerMACs map[message.ID][]byte
+	// processKey is random, and never stored.
+	processKey string
 }
 
 // Submit implements Backend.
@@ -34,6 +28,7 @@ func (backend *namespacedBackend) Submit(
 	ctx context.Context, submission outbox.Submission, storeDeadline time.Time, timeout time.Duration,
 ) (outbox.Receipt, error) {
 	sender, name := getCaller(ctx), submission.Channel
+	submission.Owner = backend.drawOwner(sender.namespace)
 	if sender.token == nil {
 		return backend.Backend.Submit(ctx, submission, storeDeadline, timeout)
 	}
@@ -50,9 +45,6 @@ func (backend *namespacedBackend) Submit(
 		submission.IdempotencyKey = string(computeMAC(sender.namespace, "idempotency-key", submission.IdempotencyKey))
 	}
 	receipt, err := backend.Backend.Submit(ctx, submission, storeDeadline, timeout)
-	if err == nil {
-		backend.addOwner(receipt.ID, sender.namespace)
-	}
 	return receipt, restoreName(err, submission.Channel, name)
 }
 
@@ -64,50 +56,39 @@ func restoreName(err error, encrypted, name string) error {
 	return newError(classifyError(err).Code, "%s", strings.ReplaceAll(err.Error(), strconv.Quote(encrypted), strconv.Quote(name)))
 }
 
-func (backend *namespacedBackend) addOwner(id message.ID, owner namespaceKey) {
-	backend.mutex.Lock()
-	defer backend.mutex.Unlock()
-	if backend.ownerMACs == nil {
-		backend.ownerMACs = map[message.ID][]byte{}
-		time.AfterFunc(ownerSweepInterval, backend.sweepOwners)
+// The outbox.Owner of a named token is a nonce, its MAC under processKey, and its MAC under the token's namespaceKey. That of the
+// api_token is random. The disk has neither key, so it cannot tell the owners apart.
+const ownerNonceSize, ownerProcessEnd = 4, 8
+
+func (backend *namespacedBackend) drawOwner(key namespaceKey) (owner outbox.Owner) {
+	_, _ = rand.Read(owner[:]) // It never fails.
+	if key == nil {
+		return owner
 	}
-	backend.ownerMACs[id] = computeMAC(owner, "receipt", id.String())
+	return backend.signOwner(owner, key)
 }
 
-// sweepOwners removes the owners of erased receipts, and repeats until none is left.
-func (backend *namespacedBackend) sweepOwners() {
-	backend.mutex.Lock()
-	ids := slices.Collect(maps.Keys(backend.ownerMACs))
-	backend.mutex.Unlock()
-	erasedIDs := slices.DeleteFunc(ids, func(id message.ID) bool {
-		_, exists, _ := backend.Backend.GetReceipt(context.Background(), id) // A stopped node has no receipt.
-		return exists
-	})
-	backend.mutex.Lock()
-	defer backend.mutex.Unlock()
-	for _, id := range erasedIDs {
-		delete(backend.ownerMACs, id)
-	}
-	if len(backend.ownerMACs) == 0 {
-		backend.ownerMACs = nil
-	} else {
-		time.AfterFunc(ownerSweepInterval, backend.sweepOwners)
-	}
+// signOwner keeps only the nonce of owner.
+func (backend *namespacedBackend) signOwner(owner outbox.Owner, key namespaceKey) outbox.Owner {
+	nonce := string(owner[:ownerNonceSize])
+	copy(owner[ownerNonceSize:], computeMAC([]byte(backend.processKey), "receipt", nonce))
+	copy(owner[ownerProcessEnd:], computeMAC(key, "receipt", nonce))
+	return owner
 }
 
-// GetReceipt implements Backend. A receipt from before the process's start has no owner, and only the api_token finds it by ID.
+// GetReceipt implements Backend. The api_token cannot tell its receipts of an earlier process from those of named tokens, and finds all.
 func (backend *namespacedBackend) GetReceipt(ctx context.Context, id message.ID) (outbox.Receipt, bool, error) {
-	var expectedMAC []byte
-	if key := getCaller(ctx).namespace; key != nil {
-		expectedMAC = computeMAC(key, "receipt", id.String())
+	receipt, exists, err := backend.Backend.GetReceipt(ctx, id)
+	key := getCaller(ctx).namespace
+	expected := backend.signOwner(receipt.Owner, key)
+	isOwner := hmac.Equal(receipt.Owner[ownerProcessEnd:], expected[ownerProcessEnd:])
+	if key == nil {
+		isOwner = !hmac.Equal(receipt.Owner[:ownerProcessEnd], expected[:ownerProcessEnd])
 	}
-	backend.mutex.Lock()
-	isOwner := hmac.Equal(backend.ownerMACs[id], expectedMAC)
-	backend.mutex.Unlock()
-	if !isOwner {
-		return outbox.Receipt{}, false, nil
+	if !exists || !isOwner {
+		return outbox.Receipt{}, false, err
 	}
-	return backend.Backend.GetReceipt(ctx, id)
+	return receipt, true, err
 }
 
 // CancelBroadcast implements Backend, for the broadcasts that GetReceipt shows the caller.

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"treecast/client"
@@ -156,17 +155,30 @@ func TestStatusShowsAReaderNoBroadcast(t *testing.T) {
 	}
 }
 
-func TestOwnerIsErasedWithItsReceipt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		backend := &namespacedBackend{Backend: &fakeBackend{receipt: outbox.Receipt{ID: message.ID{1}}}}
-		backend.addOwner(message.ID{1}, deriveNamespaceKey("a"))
-		backend.addOwner(message.ID{2}, deriveNamespaceKey("a"))
-		time.Sleep(ownerSweepInterval)
-		synctest.Wait()
-		if len(backend.ownerMACs) != 1 || backend.ownerMACs[message.ID{1}] == nil {
-			t.Errorf("the owners are %v; expected only that of the existing receipt", backend.ownerMACs)
+func TestReceiptKeepsItsOwnerAcrossARestart(t *testing.T) {
+	stored := &fakeBackend{receipt: outbox.Receipt{ID: message.ID{1}}}
+	process, laterProcess := &namespacedBackend{stored, "first"}, &namespacedBackend{stored, "second"}
+	contexts := map[string]context.Context{"api_token": t.Context()}
+	for _, name := range []string{"a", "b"} {
+		ctx, release := caller{token: newTokenRecord(client.NamedToken{}, [32]byte{}), namespace: deriveNamespaceKey(name)}.newContext(t.Context())
+		defer release()
+		contexts[name] = ctx
+	}
+	owners := map[outbox.Owner]bool{{}: true}
+	for _, sender := range []string{"a", "a", "api_token"} {
+		_, err := process.Submit(contexts[sender], outbox.Submission{Payload: []byte("tip")}, time.Time{}, 0)
+		if stored.receipt.Owner = stored.submissions[len(stored.submissions)-1].Owner; err != nil || owners[stored.receipt.Owner] {
+			t.Errorf("the owner %x of %s is zero or repeated, with the error %v", stored.receipt.Owner, sender, err)
 		}
-	})
+		owners[stored.receipt.Owner] = true
+		for name, ctx := range contexts {
+			_, err := process.CancelBroadcast(ctx, stored.receipt.ID)
+			_, laterErr := laterProcess.CancelBroadcast(ctx, stored.receipt.ID)
+			if (err == nil) != (name == sender) || (laterErr == nil) != (name == sender || name == "api_token") {
+				t.Errorf("%s cancelled the tip of %s with the error %v, and after a restart with %v", name, sender, err, laterErr)
+			}
+		}
+	}
 }
 
 func FuzzChannelNameEncryption(f *testing.F) {
