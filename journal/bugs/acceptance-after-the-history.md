@@ -14,6 +14,9 @@ The floor had passed the tip at 96 s, so the 7 peers of the sender's side never 
 **Fix.** No tip is accepted below the floor, whatever has delayed it. It gets the new final state `listed` instead. So does a tip whose listing the sender has missed, once the directories set its repeat aside as listed,
 or a successor is listed and replicated. That successor no longer waits minutes for its predecessor's failure.
 
+The repeat at first reached no directory, because every node that had delivered the tip took it for a duplicate. Its sender then failed it after minutes, as in the schedule `acceptance-reported-below-the-floor`.
+A node now pools a logged tip again, without delivering it, unless it is listed above the floor. A member can thus replay old tips, which costs it as much as new ones. The test is `TestRepeatOfADeliveredMessageIsPooledOnlyBelowTheFloor`.
+
 **Rejected.** Counting the history from the first checkpoint that is known to be published would change the directories' state function within an epoch.
 A field beside the state `failed` would have kept the API's list of states, but programs that submit a failed tip again would still have duplicated it.
 

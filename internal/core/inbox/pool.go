@@ -219,9 +219,13 @@ func (inbox *Inbox) getLastOpenHour() message.Hour {
 	return message.GetHour(max(inbox.now.Network, inbox.Chain.Head().Time)) + 1
 }
 
-// mayBeUnlisted reports whether a logged message without an early key can still need a verdict.
+// mayBeUnlisted reports whether a logged message without an early key can still need a verdict. That includes one
+// that is not listed above the floor, because its sender may have missed the listing, and has no other way to learn of it.
 func (inbox *Inbox) mayBeUnlisted(logged Position) bool {
-	return inbox.earlyKeys.evicted.Contains(chain.Position(logged)) || inbox.isUnoffered(logged)
+	floor := inbox.Chain.Head().Floor
+	index := slices.IndexFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End > floor })
+	isBelowFloor := floor > 0 && (index < 0 || logged < inbox.retention[index].Position)
+	return isBelowFloor || inbox.earlyKeys.evicted.Contains(chain.Position(logged)) || inbox.isUnoffered(logged)
 }
 
 func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {

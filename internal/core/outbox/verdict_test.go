@@ -250,3 +250,24 @@ func TestDroppedSuccessorIsRepeatedOnlyOnceCheckpointsArrive(t *testing.T) {
 	f.runWithCheckpoints(burstSize)
 	f.assertAttempts(sent, f.round-1, f.round)
 }
+
+// The node stands for any that has delivered the message. Only through its pool can the repeat reach the directories.
+func TestRepeatOfADeliveredMessageIsPooledOnlyBelowTheFloor(t *testing.T) {
+	f := newFixture(t)
+	repeated := f.signForeignMessage()
+	f.receive(repeated)
+	f.confirmSpread()
+	f.runWithCheckpoints(10)
+	if f.receive(repeated); f.Inbox.IsPooled(repeated.ID()) {
+		t.Error("a message that is listed above the floor is pooled again")
+	}
+	f.directory.header.Floor = f.directory.header.Listed.End
+	f.runWithCheckpoints(10)
+	logEnd := f.log.End()
+	if f.receive(repeated); !f.Inbox.IsPooled(repeated.ID()) || f.log.End() != logEnd {
+		t.Errorf("IsPooled is %t, and the log has %d more entries; expected true and 0", f.Inbox.IsPooled(repeated.ID()), f.log.End()-logEnd)
+	}
+	if f.rejectMessage(repeated, chain.ReasonListed); f.Inbox.IsPooled(repeated.ID()) {
+		t.Error("the message is still pooled after its verdict")
+	}
+}
