@@ -75,7 +75,18 @@ func (outbox *Outbox) acceptBroadcast(accepted *entry) {
 	outbox.finishBroadcast(accepted, StateAccepted)
 }
 
-// undoAcceptances follows a failed write. The disk may recover only after the floor has passed those
+// isAcceptanceOutdated reports whether a pause or a slow write has separated the acceptance of stored from its report
+// at now, and no current head shows that the floor is still below it.
+func (outbox *Outbox) isAcceptanceOutdated(now clock.Local, stored *entry) bool {
+	pending, followed := stored.beforeAcceptance, outbox.Inbox.Chain
+	if pending == nil || stored.Receipt.State != StateAccepted || now.Sub(pending.acceptance.checkAt) <= follower.EffectDelay {
+		return false
+	}
+	instant := clock.Instant{Local: now, Network: outbox.readyAt.Network.Add(now.Sub(outbox.readyAt.Local))}
+	return !followed.IsCurrent(instant, outbox.conditions.IsCutOff) || pending.Search.Position < followed.Head().Floor
+}
+
+// undoAcceptances follows a failed write, or an outdated one. The disk may recover only after the floor has passed those
 // broadcasts, so each write that can lead to a report needs a decision against a current head.
 func (outbox *Outbox) undoAcceptances() {
 	for _, undone := range outbox.entries {

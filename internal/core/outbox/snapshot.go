@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"time"
 
 	"treecast/internal/format/clock"
@@ -106,7 +107,13 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			stored.Receipt.State = StatePending
 			outbox.receipts = append(outbox.receipts, stored.Receipt)
 		}
+		if slices.ContainsFunc(w.outstanding.final, func(stored *entry) bool { return outbox.isAcceptanceOutdated(now, stored) }) {
+			outbox.undoAcceptances()
+		}
 		for _, stored := range w.outstanding.final {
+			if !stored.isOutcomeUnstored {
+				continue
+			}
 			stored.isOutcomeUnstored, stored.beforeAcceptance = false, nil
 			stored.forgetAt = now.Add(getReceiptLifetime(stored.Receipt.State))
 			outbox.receipts = append(outbox.receipts, stored.Receipt)

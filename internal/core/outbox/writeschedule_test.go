@@ -54,3 +54,29 @@ func TestSenderWritesAtTheSameTimesAsAnIdleNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAcceptanceIsNotReportedIfTheFloorHasPassedItDuringItsWrite(t *testing.T) {
+	for _, isPassed := range []bool{true, false} {
+		f := newFixture(t)
+		sent := f.submitAndReturn("")
+		f.confirmSpread()
+		f.runUntil(f.round + effectRounds - 1)
+		f.round++
+		f.Tick(f.getTime())
+		if written := f.TakeWrite(f.getTime().Local); written.Records[0].Receipt.State != outbox.StateAccepted {
+			t.Fatalf("the write has the state %s; expected accepted", written.Records[0].Receipt.State)
+		}
+		f.round += 60
+		expected := outbox.StateAccepted
+		if f.publishCheckpoint(); isPassed {
+			f.skipHistory()
+			expected = outbox.StateListed
+		}
+		f.HandleWritten(f.getTime().Local, true)
+		if isPassed {
+			f.assertState(sent, outbox.StatePending)
+			f.runWithCheckpoints(2 * acceptRound)
+		}
+		f.assertState(sent, expected)
+	}
+}
