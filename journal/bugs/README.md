@@ -7,7 +7,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A position of an abandoned branch hid a channel gap](abandoned-position-hides-channel-gap.md)
 - [The tips of another lineage's checkpoint were not pooled again](abandoned-tips-are-not-pooled.md)
 - [A tip that became final after its channel's closure kept its ID and tag on disk](acceptance-after-closure-keeps-tag.md)
-- [An acceptance is reported after the history has passed the tip](acceptance-after-the-history.md)
+- [An acceptance was reported after the history had passed the tip](acceptance-after-the-history.md)
 - [A broadcast was accepted before returning nodes could skip its predecessor](acceptance-before-predecessor-skip.md)
 - [A 201 during a clean stop was never erased](acceptance-during-stop-not-erased.md)
 - [The log's access times marked a correction's author, and dated searches](access-times-mark-author.md)
@@ -202,6 +202,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [On a nearly full disk, an accepted tip stayed in the outbox](full-disk-keeps-accepted-tip.md)
 - [On a full disk, a pinned tip lost its retraction](full-disk-loses-retraction-of-pin.md)
 - [A desk blamed its firewall for the relays' full disks](full-disks-reported-as-udp-blocked.md)
+- [Partly open: a tip failed undelivered because its sender had missed checkpoints](gap-fails-undelivered-tip.md)
 - [A desk with a recent gap delivered nothing while the directories were down](gap-stops-delivery-without-directories.md)
 - [The documented Go package could not be used](go-package-cannot-be-fetched.md)
 - [A wrong date at half of the running relays expired all pending tips](half-of-clocks-expire-tips.md)
@@ -302,6 +303,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A relay with a lost host's longer roster ignored all updates](longer-lost-roster-strands-relay.md)
 - [`send` gave up on an accepted tip](lost-acceptance-becomes-unknown.md)
 - [Relays that had lost their logs never became ready](lost-logs-block-the-gap-vote.md)
+- [A tip whose two repeats were lost stayed pending for good](lost-repeats-strand-tip.md)
 - [Lost reports counted as failed hops](lost-reports-lower-hop-success.md)
 - [A snapshot without a valid roster undid a revocation](lost-roster-confirms-snapshot.md)
 - [A roster that nobody could supply stopped every desk that had heard of it](lost-roster-stalls-desks.md)
@@ -320,6 +322,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A few lost logs extend the gap of a removal](mixed-claims-extend-gap.md)
 - [With mixed retention, a returning desk never became ready](mixed-retention-never-ready.md)
 - [A muted feed kept new tips from the inbox](muted-feed-blocks-inbox.md)
+- [After a restart, a named token could not cancel its tip](named-token-cannot-cancel-after-restart.md)
 - [A new channel was ended for an outage that it never had](new-channel-charged-for-earlier-outage.md)
 - [A restart ended a channel for a time gap that preceded it](new-channel-ends-for-older-gap.md)
 - [A member that did not relay became a relay on a new computer](new-computer-publishes-address.md)
@@ -363,6 +366,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A minority released its roster to new relays on evidence from before the partition](partition-releases-roster-on-earlier-evidence.md)
 - [A directory that was cut off took the steady load for a flood](partition-starts-rationing.md)
 - [`rotate-signing-key` on a partitioned host undid the standby's revocation](partitioned-rotation-undoes-revocation.md)
+- [A pause between an acceptance and its write reported a tip below the floor as accepted](pause-accepts-below-floor.md)
 - [While a new key was pending, signed questions were refused](pending-key-blocks-signed-questions.md)
 - [A pending key made a directory `unreachable`, and `appoint` kept its stolen checkpoint key](pending-key-hides-directory.md)
 - [A cancelled pending key hid a revocation while the service was down](pending-key-hides-revocation.md)
@@ -390,6 +394,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A retraction that was unreadable at a start stayed ignored](readable-retraction-stays-ignored.md)
 - [`readmit` listed two relays at one address](readmit-shares-address.md)
 - [A new desk was ready before its readers got any entry](ready-precedes-first-entries.md)
+- [A tip that had never left its desk failed after the index was rebuilt](rebuilt-index-fails-unsent-tip.md)
 - [Open: A rebuilt index lists a replay again after a short history](rebuilt-index-lists-again.md)
 - [One relay that repeated a false claim on new links kept a restarted desk's channels busy](reconnecting-liar-blocks-channels.md)
 - [A member that kept reconnecting held a tip from chosen relays](reconnection-blocks-tip.md)
