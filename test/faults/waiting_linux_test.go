@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/client"
 	"treecast/internal/testutil/networktest"
 	"treecast/internal/testutil/scripted"
 )
@@ -31,8 +32,10 @@ func TestSuccessorsAwaitTheDirectories(t *testing.T) {
 			stopDirectories(nodes[:1], nodes[1])
 			stoppedAt := time.Now()
 			nodes[1:6].StartLoad(100, feed)
-			network.WaitUntil(3*minute, "the buffer is full", func() bool { return countPooled(nodes[7]) >= bufferCapacity })
+			const firstTipCount = 4 // Those of the new feeds are pooled, but not buffered.
+			network.WaitUntil(3*minute, "the buffer is full", func() bool { return countPooled(nodes[7]) >= bufferCapacity+firstTipCount })
 			network.StopLoads()
+			checkBusy(nodes[6], unlimited)
 			checkDeliveryOnReturn(nodes[:1], nodes[1:], slices.DeleteFunc(network.ListTips(stoppedAt).SelectStored(), isFirstTip))
 		}},
 		{Name: "OrphansFillEveryBuffer", Spec: Spec{Relays: 12}, Run: func(network *Network, nodes Group) {
@@ -50,6 +53,7 @@ func TestSuccessorsAwaitTheDirectories(t *testing.T) {
 				network.WaitUntil(minute, "the buffer is full", func() bool { return countPooled(reader) >= bufferCapacity })
 			})
 			network.Heal()
+			checkBusy(sender, feed)
 			checkDeliveryOnReturn(nodes[:2], readers, waiting)
 		}},
 	})
@@ -76,6 +80,12 @@ func countPooled(node *Node) int { return node.GetStatus().Chain.PooledCount }
 func stopDirectories(directories Group, observer *Node) {
 	directories.Stop()
 	observer.WaitForWarning(deliveryTimeout, "no_checkpoints")
+}
+
+func checkBusy(sender *Node, submission client.Submission) {
+	time.Sleep(second) // The tips that have filled the other buffers reach the sender.
+	tip := sender.Submit(submission)
+	sender.Network.Check(tip.GetReceipt().State == networktest.StateRefused, "%s has stored a successor with a full buffer", sender.Name)
 }
 
 func checkUndelivered(readers Group, tips ...*Tip) {
