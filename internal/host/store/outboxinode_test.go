@@ -27,6 +27,7 @@ func TestWritesOfTheOutboxUseNoInodeNumbers(t *testing.T) {
 	const writeCount = 10
 	var count int
 	store := openStore(t, testDirectory, Options{files: creationCounter{newMemoryFileSystem(), &count}})
+	defer func() { requireNoError(t, store.Close()) }()
 	for range writeCount {
 		requireNoError(t, store.WriteOutbox(&outbox.Snapshot{}))
 	}
