@@ -18,6 +18,8 @@ at its start, and fetches those that are damaged. The outbox searches an older o
 
 **What remains.** These tips still fail undelivered, and are reported as failed:
 
+- One whose 12 bursts after the gap are all lost, as on a link that drops large packets. An independent test showed that on real processes. Nodes now pass a repeat on to the directories, so only a damaged
+  checkpoint or a voided listing should still need that limit. Removing it for the other gaps has not been tried. Expected failure: `TestBroadcastWhoseCellsAreLostAfterAGapStaysPending`.
 - One that has left its desk, if the desk is then away for over 4/3 of `message_lifetime_hours`. Nodes may have delivered it early and dropped its key, so a renewal could be delivered twice.
 - One that a release before renewal has signed, once its hour closes. Its ID covers the hour.
 - A successor of a tip that lies below the floor of a rebuilt index, or was missing at the import. Listing it would change the directories' state function, which all directories of an epoch must share.

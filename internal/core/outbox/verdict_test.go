@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/lab/memorylog"
+	"treecast/internal/testutil/knownbug"
 )
 
 // Enforcement drops the message from all pools once. The trees of its repeat are then lost, as when leaves shed load.
@@ -270,4 +272,19 @@ func TestRepeatOfADeliveredMessageIsPooledOnlyBelowTheFloor(t *testing.T) {
 	if f.rejectMessage(repeated, chain.ReasonListed); f.Inbox.IsPooled(repeated.ID()) {
 		t.Error("the message is still pooled after its verdict")
 	}
+}
+
+func TestBroadcastWhoseCellsAreLostAfterAGapStaysPending(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	f.skipHistory()
+	f.runWithCheckpoints(600)
+	var violation error
+	if receipt, _ := f.GetReceipt(sent.ID()); receipt.State == outbox.StateFailed {
+		violation = fmt.Errorf("it has failed after %d lost attempts", len(f.attemptRounds[sent.ID()]))
+	} else {
+		f.assertAcceptedOnReturn(sent)
+	}
+	knownbug.ExpectFailure(t, "gap-fails-undelivered-tip", violation)
 }
