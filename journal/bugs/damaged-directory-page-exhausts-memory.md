@@ -10,4 +10,4 @@
 
 **Test.** `TestDamagedDirectoryPageIsReportedBeforeItIsUsed`.
 
-**Cost.** Each page that a lookup or a commit uses is read once more, from the page cache.
+**Cost.** Each page that a lookup or a commit uses is read once more, from the page cache. A commit of 2,048 random keys among a million takes 76 to 86 ms instead of 60 to 71 ms, in three alternating runs.

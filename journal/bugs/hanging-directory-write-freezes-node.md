@@ -10,4 +10,4 @@
 
 **Test.** `TestHangingDirectoryCommitBlocksNoReadAndIsReported`, `TestDirectoryReadsSeeEverySyncedBatch` and `TestPendingReadsAreNoProblemAndDelayLittle`.
 
-**Cost.** Each lookup passes to another goroutine.
+**Cost.** Each lookup passes to another goroutine. With the check of its pages, 2,048 lookups among a million keys take 33 to 37 ms instead of 5 to 8 ms, in three alternating runs.
