@@ -136,7 +136,9 @@ func (g *group) applyCommitted() error {
 			g.failure = fmt.Errorf("checkpoint %d: %w", checkpoint.Height, errDiverged)
 			return nil
 		}
-		g.signing.drafts = append(g.signing.drafts, &draft{Checkpoint: checkpoint, bodies: bodies, writtenCount: g.db.writtenCount})
+		g.signing.drafts = append(g.signing.drafts, &draft{
+			Checkpoint: checkpoint, bodies: bodies, writtenCount: g.db.writtenCount, isReplayed: g.appliedIndex <= g.restoredIndex,
+		})
 		g.signing.ownHashes[checkpoint.Height%heightWindow] = heightHash{checkpoint.Height, checkpoint.Hash()}
 		maps.DeleteFunc(g.leadership.appended, func(_ message.ID, raftIndex uint64) bool { return raftIndex < g.appliedIndex })
 		g.recordVerdicts(checkpoint)

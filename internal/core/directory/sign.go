@@ -15,7 +15,7 @@ import (
 const (
 	// signatureInterval is the time between two transmissions of a signature whose checkpoint lacks a quorum.
 	signatureInterval = 500 * time.Millisecond
-	// A directory signs one height per minSigningInterval on average, whatever the leader seals, because nodes measure lifetimes
+	// A directory signs one new height per minSigningInterval on average, whatever the leader seals, because nodes measure lifetimes
 	// in heights. That exceeds the rate of minSealInterval, and maxSigningCredit covers all drafts that a stall can leave.
 	minSigningInterval = 200 * time.Millisecond
 	maxSigningCredit   = chain.MaxUnreplicatedCount * minSigningInterval
@@ -34,6 +34,8 @@ type draft struct {
 	bodies []*message.Message
 	// writtenCount batches include its entries, the commit index that covers them, and its listings.
 	writtenCount uint64
+	// isReplayed: its entries were committed before the group was opened.
+	isReplayed bool
 	// verified starts with this directory's own signature.
 	verified   []chain.Signature
 	nextSendAt clock.Local
@@ -129,10 +131,12 @@ func (g *group) collectSignatures(d *draft) {
 		return
 	}
 	if len(d.verified) == 0 {
-		if g.signing.budget.isInDebt(g.now.Local) {
-			return
+		if !d.isReplayed && d.Height > g.Inbox.Chain.Head().Height {
+			if g.signing.budget.isInDebt(g.now.Local) {
+				return
+			}
+			g.signing.budget.chargeCost(g.now.Local, minSigningInterval, maxSigningCredit)
 		}
-		g.signing.budget.chargeCost(g.now.Local, minSigningInterval, maxSigningCredit)
 		d.verified = append(d.verified, d.Sign(g.network, g.signer, g.key))
 	}
 	term, isSendDue := g.epoch.GetTerm(), g.now.Local >= d.nextSendAt

@@ -254,3 +254,26 @@ func TestPendingReadsAreNoProblemAndDelayLittle(t *testing.T) {
 	c.poolAt(c.hosts, channel[3000:]...)
 	c.awaitReplicated(5*time.Second, channel...)
 }
+
+// After a power loss, no relay has the latest checkpoints, and the directories sign them again.
+func TestSigningLimitDoesNotDelayAReplay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4})
+	var restoreLogs []func()
+	for _, h := range c.hosts {
+		state := h.log.GetSyncedState()
+		restoreLogs = append(restoreLogs, func() { h.log.RollBack(state) })
+	}
+	c.awaitReplicated(3*time.Second, c.runLoad(20*time.Second)...)
+	c.runFor(500 * time.Millisecond)
+	height := c.head.Height
+	for index, h := range c.hosts {
+		c.crashHost(h)
+		restoreLogs[index]()
+		c.startHost(h)
+	}
+	for lostHeight, lost := range c.checkpoints {
+		c.checkpoints[lostHeight] = certification{lost.Checkpoint, c.now.Add(3 * time.Second)} // Gossip has none until then.
+	}
+	c.runUntil(2*time.Second, "the earlier head", func() bool { return c.hosts[0].Inbox.Chain.Head().Height >= height })
+}
