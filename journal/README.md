@@ -67,6 +67,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Baseline](baseline.md)
 - [Relays that lose their port forwarding](closed-ports.md)
 - [What the fixes since 5e65a64 cost](cost-of-the-fixes.md)
+- [What the correctness fixes cost](cost-of-the-correctness-fixes.md)
 - [Datagram transport](datagram-transport.md)
 - [Tokens without a flood](false-floods.md)
 - [A flood below the threshold rate](floods-on-thin-uplinks.md)
@@ -115,6 +116,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Faults on real machines](real-machine-faults.md)
 - [Review of loosened checks](review-of-loosened-checks.md)
 - [Recovering tips that strict mode refused](review-of-refusals.md)
+- [Reviews of the tests that the correctness fixes changed](review-of-the-correctness-fixes.md)
 - [A model's review of the manual](review-of-the-manual.md)
 - [Review of the tests and promises from 2fe676c5 to e344a0b2](review-of-the-branch-tests.md)
 - [Review of the tests that checkpoints changed](review-of-the-checkpoints-tests.md)

@@ -91,6 +91,27 @@ From reading:
 - If `inbox/history` cannot be saved, a restart changes the order under an open search. Gap entries move above the history that they belong to, and a reordered search can return `limit` + 1 entries.
 - `tail` at a joining node exits with 75.
 
+## From the independent tests of 25a6ab51 and its fixes
+
+From reading, unless a run is named:
+
+- With `history_s = 20`, nodes got seven unexplained time gaps after a power loss, in one run. Relays did not sync their checkpoints then.
+- Pooled tips are dropped 256 checkpoints after a restart, so a backlog that is listed more slowly costs their senders more trees.
+- Nodes that share a wrong clock and start in a minority may postdate their logs.
+- After a long outage of the directories, a desk that has just returned on 10 Mbit/s cannot download the backlog within 30 s of its acceptance.
+- Successors that were stored just before the buffer filled never showed `has_spread` in one run, so they may cost further trees.
+- `listHiddenPayloads` may skip large replicas, and so inflate a retention gap.
+- Disk reads for offers of old tips, and the transport's verification of unrequested bodies, have no bound.
+- After an outage of 60 hours, an expired tip stayed pooled for 55 s before it was accepted, in one simulation.
+- Two desks that feed one webhook with a query can lose a retraction that precedes its tip.
+- An envelope holds 8 MiB, which about 780 pins of large corrected tips exceed. The page then repeats its request for good.
+- A repeated post has the same `Idempotency-Key` but can have another body, and `forward --match ''` posts every tip.
+- Plain `inbox` has one file per address, so a tab of a read-only token gets the latest command's rights at a reload.
+- The operator's `ready` gauge depends on `checking_channels`.
+- At round trips of 750 and 900 ms, `join` failed the upload test on an unlimited link, in one run. At 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
+- A thief who always keeps a roster pending may block a new signing key.
+- `checkPortMapping` in the router's test looks for a text that `join` always prints.
+
 ## Not run
 
 No independent test has run the fix of new-channel-charged-for-earlier-outage, or those after 7c4aec3 other than that of removed-tip-is-accepted.

@@ -252,6 +252,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
 - [`operator init` replaced an existing operator key](init-overwrites-operator-key.md)
 - [Keys of inline faults were not validated](inline-fault-keys-are-ignored.md)
+- [Open: sequential inode numbers count a desk's submissions](inode-numbers-count-submissions.md)
 - [Two schedules of a feed failed in some runs](intermittent-feed-failures.md)
 - [An outage during a catch-up buried the tips from that outage](interrupted-catch-up-buries-tips.md)
 - [An interrupted `directories replace` could not be repeated](interrupted-replacement-cannot-repeat.md)
