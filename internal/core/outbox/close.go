@@ -14,6 +14,10 @@ var (
 	ErrClosureNotStored = errors.New("the node could not write its outbox; the channel is still open, and its key is not erased")
 )
 
+// UnlistedEncryptedChannels is a name that no channel can have. For CloseChannel, it stands
+// for all exhausted channels whose names were encrypted, and which ListChannels omits.
+const UnlistedEncryptedChannels = "\xffunlisted"
+
 // ChannelSummary describes a channel without its key.
 type ChannelSummary struct {
 	Name string
@@ -64,7 +68,9 @@ func (outbox *Outbox) CloseChannel(name string) (ClosureID, error) {
 	w := &outbox.writer
 	w.lastClosureID++
 	closure, index := stagedClosure{Closure{ID: w.lastClosureID}, name}, outbox.findChannel(name)
-	if index >= 0 {
+	if name == UnlistedEncryptedChannels {
+		outbox.closeUnlistedEncrypted(closure.ID)
+	} else if index >= 0 {
 		closure.PendingCount = outbox.closeRecords(outbox.channels[index].Tag, closure.ID)
 		outbox.channels = slices.Delete(outbox.channels, index, index+1)
 	} else if index = findName(outbox.exhaustedNames, name); index >= 0 {
@@ -75,6 +81,17 @@ func (outbox *Outbox) CloseChannel(name string) (ClosureID, error) {
 	w.closures = append(w.closures, closure)
 	outbox.RequestWrite()
 	return closure.ID, nil
+}
+
+func (outbox *Outbox) closeUnlistedEncrypted(id ClosureID) {
+	outbox.exhaustedNames = slices.DeleteFunc(slices.Clone(outbox.exhaustedNames), NameDigest.isOfEncryptedName)
+	outbox.channels = slices.DeleteFunc(outbox.channels, func(channel Channel) bool {
+		isClosed := channel.Name == "" && channel.NameDigest.isOfEncryptedName()
+		if isClosed {
+			outbox.closeRecords(channel.Tag, id)
+		}
+		return isClosed
+	})
 }
 
 // closeRecords marks the broadcasts with tag for erasure once they are final, and returns the number that are not yet.

@@ -15,6 +15,14 @@ type NameDigest struct {
 	Salt, Hash [16]byte
 }
 
+// isOfEncryptedName: such a name is as unpredictable as a salt, and has none. That marks it once its token is unknown.
+func (digest NameDigest) isOfEncryptedName() bool {
+	return digest.Salt == [16]byte{} && digest != NameDigest{}
+}
+
+// isEncryptedName relies on every name with Submission.IsChannelEncrypted being longer than any other.
+func isEncryptedName(name string) bool { return len(name) > MaxChannelNameSize }
+
 func computeNameDigest(salt [16]byte, name string) NameDigest {
 	hash := sha256.Sum256(append(salt[:], name...))
 	return NameDigest{salt, [16]byte(hash[:])}
@@ -22,12 +30,13 @@ func computeNameDigest(salt [16]byte, name string) NameDigest {
 
 // findName returns the index of the digest of name, or -1. It hashes once for each run of one salt.
 func findName(digests []NameDigest, name string) int {
-	var expected NameDigest
+	unsalted := computeNameDigest([16]byte{}, name)
+	expected := unsalted
 	for index, digest := range digests {
-		if index == 0 || digest.Salt != expected.Salt {
+		if digest.Salt != expected.Salt && !digest.isOfEncryptedName() {
 			expected = computeNameDigest(digest.Salt, name)
 		}
-		if digest == expected {
+		if digest == expected || digest == unsalted {
 			return index
 		}
 	}
@@ -60,12 +69,14 @@ func (table channelTable) findNamedChannel(name string) (found Channel, exists b
 // getNameSalt returns the salt of a recent digest, so that findName stays cheap, or a new one.
 func (outbox *Outbox) getNameSalt() (salt [16]byte) {
 	for _, channel := range slices.Backward(outbox.channels) {
-		if channel.NameDigest != (NameDigest{}) {
+		if channel.NameDigest.Salt != salt {
 			return channel.NameDigest.Salt
 		}
 	}
-	if count := len(outbox.exhaustedNames); count > 0 {
-		return outbox.exhaustedNames[count-1].Salt
+	for _, digest := range slices.Backward(outbox.exhaustedNames) {
+		if digest.Salt != salt {
+			return digest.Salt
+		}
 	}
 	_, _ = outbox.Random.Read(salt[:]) // Source.Read never fails
 	return salt
@@ -75,6 +86,9 @@ func (outbox *Outbox) getNameSalt() (salt [16]byte) {
 func (outbox *Outbox) getNameDigest(channel Channel) NameDigest {
 	if channel.NameDigest != (NameDigest{}) {
 		return channel.NameDigest
+	}
+	if isEncryptedName(channel.Name) {
+		return computeNameDigest([16]byte{}, channel.Name)
 	}
 	return computeNameDigest(outbox.getNameSalt(), channel.Name)
 }

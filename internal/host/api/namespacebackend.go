@@ -143,5 +143,8 @@ func (backend *namespacedBackend) closeEncryptedChannels(ctx context.Context) er
 		}
 	}
 	closures.Wait()
+	if _, unlistedErr := backend.Backend.CloseChannel(ctx, outbox.UnlistedEncryptedChannels); !errors.Is(unlistedErr, outbox.ErrUnknownChannel) {
+		closeErrs = append(closeErrs, unlistedErr)
+	}
 	return cmp.Or(err, cmp.Or(closeErrs...))
 }

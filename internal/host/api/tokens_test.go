@@ -219,7 +219,7 @@ func TestRevokingTheLastSendingTokenClosesOnlyEncryptedChannels(t *testing.T) {
 	desk.checkAccess(t, "ciphertext as a name", "DELETE /v1/channels/"+encrypted, testToken, 404)
 	desk.checkAccess(t, "first sender", "DELETE /v1/tokens/b", testToken, 200)
 	desk.checkAccess(t, "last sender", "DELETE /v1/tokens/a", testToken, 200)
-	if closedCount := len(backend.closedNames); closedCount != 1 || <-backend.closedNames != encrypted {
-		t.Errorf("%d channels are closed; expected the encrypted one, once", closedCount)
+	if closedCount := len(backend.closedNames); closedCount != 2 || <-backend.closedNames != encrypted || <-backend.closedNames != outbox.UnlistedEncryptedChannels {
+		t.Errorf("%d channels are closed; expected the encrypted one and the unlisted ones, once each", closedCount)
 	}
 }
