@@ -600,6 +600,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Three forgers gave readers false gaps](three-forgers-cause-time-gaps.md)
 - [After all clocks stepped back at a restart, tips stayed pending for an hour](time-steps-back-before-rosters.md)
 - [A tip was accepted just as every log removed it](tip-accepted-as-logs-remove-it.md)
+- [`token close-channels` left an exhausted channel on disk for good](token-closure-misses-exhausted-channel.md)
 - [A roster that spanned the week's boundary skipped that week's token key](token-key-skips-week.md)
 - [Any listener on the node's port got its token and tips](token-sent-to-other-listener.md)
 - [A wait for tokens cut off desks of the previous release](token-wait-cuts-off-earlier-nodes.md)
