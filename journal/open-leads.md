@@ -109,6 +109,10 @@ From reading, unless a run is named:
 - Plain `inbox` has one file per address, so a tab of a read-only token gets the latest command's rights at a reload.
 - The operator's `ready` gauge depends on `checking_channels`.
 - At round trips of 750 and 900 ms, `join` failed the upload test on an unlimited link, in one run. At 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
+- With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
+- A sender's `FindLogged` may read a cold disk inside the core, at a public retry deadline.
+- Any member can replay tips below the floor into every pool, at the cost of a new tip.
+- If a start's first write of the outbox fails, the file still says that the stop was clean, which might permit a false cancellation after a crash.
 - A thief who always keeps a roster pending may block a new signing key.
 - `checkPortMapping` in the router's test looks for a text that `join` always prints.
 

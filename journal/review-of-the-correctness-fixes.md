@@ -12,6 +12,11 @@ The changed tests were as strict as before, apart from the withdrawn delivery of
 | Gossip's test of a returning directory | The order of the logs, and the directory's absence |
 | `TestSingleTipsAreDeliveredButPendingWithoutDirectories` | That successors are absent during the outage |
 
+## The outbox
+
+No changed test hides a failure. The daemon's tests no longer pinned the concealment at 5 s, and one does again. Three tests permit one more second before a write, which is the schedule.
+In the [reverted deferral](bugs/short-outage-names-sender.md), `TestRetriedOneShotBroadcastStaysInWindowsAfterARestart` is vacuous, and `TestCrashDuringABurstKeepsItsTreesCounted` is weaker.
+
 ## Not reviewed yet
 
 - **The checkers:** the exceptions of the new limits under `require_recovery`; a new exception of invariant 7 for a tip that a new epoch lists again; invariant 9, which permits repeats with a doubling delay instead of two;
@@ -21,4 +26,3 @@ The changed tests were as strict as before, apart from the withdrawn delivery of
 - **The fault tests:** `AllowNeedlessGaps`, and the repeated `join` of an earlier release.
 - **The conversations:** `TestRepliesReportTheGapsAfterTheirTip`, `TestRetractionLastsAsLongAsItsTip`, `TestImitatedFramesAreOrdinaryTips`, `TestTokenAndItsSessionsEndOnlyByRevocationOrANewAPIToken`,
   `TestInboxOpensAPinnedTipByItsLinkAfterRetention` and `FuzzParse`.
-- **The operator's tools:** a download budget below the minimum now expects a warning instead of a refusal to start.

@@ -8,6 +8,8 @@ A write that hangs had the same effect in every release.
 **Fix.** `HandleWritten` reports an acceptance that is over 2 s old only if a current head still has its floor below the tip. Otherwise it undoes it, as after a failed write, and the tip is decided again.
 Undoing every old acceptance would have kept a desk with a slow disk from accepting at all.
 
-**What remains, by reading.** A crash after the write leaves the stored acceptance, which a client reads after a restart of any length. A frozen virtual machine whose monotonic clock stops does not notice the interval.
+The same test then found that a clean stop stored such acceptances, which a polling client first saw after a long stop. The last snapshot now leaves them out.
 
-**Test.** `TestAcceptanceIsNotReportedIfTheFloorHasPassedItDuringItsWrite`.
+**What remains, by reading.** A stored acceptance has no position, so a client that has not read it before a stop reads it after a restart of any length. A frozen virtual machine whose monotonic clock stops does not notice the interval.
+
+**Tests.** `TestAcceptanceIsNotReportedIfTheFloorHasPassedItDuringItsWrite` and `TestStopStoresNoAcceptanceThatAwaitsItsWrite`.

@@ -25,6 +25,6 @@ The tests are `TestRestartDoesNotEndTheHoldOfANewBroadcast`, `TestRestartWithAnI
 **Why the rest stays open.** The deferral would no longer lose an unsent tip, but it would delay every tip that meets a restart by 3.6 hours on average among 1,000 members.
 
 **Built, but not in the product.** Commit 516bab3f, which the next commit reverts, defers every anonymous tip that is pending during any outage, a full disk included. The reproduction of the full disk passes with it.
-It still needs an estimator that guesses the desk that has just returned, a measurement of P4, the fault tests, and a review of the checker's new rule. One kept schedule ran for over 8 minutes with it, probably awaiting a deferral.
+It still needs an estimator that guesses the desk that has just returned, a measurement of P4, the fault tests, and a review of the checker's new rule. The kept schedule `withheld-tip-164` had not finished after 6 minutes with it, probably awaiting a deferral.
 
 Expected failure: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage`.

@@ -53,7 +53,7 @@ type Core interface {
 	// HandleOutboxWritten reports the result of Actions.OutboxWrite. isStored must
 	// be false only if the previous snapshot is certainly still the stored one.
 	HandleOutboxWritten(now clock.Local, isStored bool)
-	// RequestOutboxWrite makes an Actions.OutboxWrite of the present state due, as before a stop.
+	// RequestOutboxWrite makes an Actions.OutboxWrite of the present state due. It precedes a stop.
 	RequestOutboxWrite()
 	// GetReceipt looks up one of this node's recent broadcasts.
 	GetReceipt(id message.ID) (outbox.Receipt, bool)

@@ -33,8 +33,14 @@ type write struct {
 	closures       []stagedClosure
 }
 
-// RequestWrite makes a write due before the next scheduled one. Only a client's request or a stop may cause that.
+// RequestWrite makes a write due before the next scheduled one. Only a client's request may cause that.
 func (outbox *Outbox) RequestWrite() { outbox.writer.isDue = true }
+
+// RequestLastWrite precedes a stop. It leaves out the acceptances that are not stored yet, because the floor may pass them before the next start.
+func (outbox *Outbox) RequestLastWrite() {
+	outbox.undoAcceptances()
+	outbox.RequestWrite()
+}
 
 // scheduleWrite makes a write due at the start of each WriteInterval. All nodes share its phase, which the report of an outcome shows.
 func (w *writer) scheduleWrite(now clock.Network) {

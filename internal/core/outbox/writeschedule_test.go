@@ -80,3 +80,20 @@ func TestAcceptanceIsNotReportedIfTheFloorHasPassedItDuringItsWrite(t *testing.T
 		f.assertState(sent, expected)
 	}
 }
+
+func TestStopStoresNoAcceptanceThatAwaitsItsWrite(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitAndReturn("")
+	f.confirmSpread()
+	f.runUntil(f.round + effectRounds - 1)
+	f.round++
+	f.Tick(f.getTime())
+	f.RequestLastWrite()
+	f.store()
+	f.round += 60
+	f.skipHistory()
+	f.restart()
+	f.assertState(sent, outbox.StatePending)
+	f.runWithCheckpoints(2 * acceptRound)
+	f.assertState(sent, outbox.StateListed)
+}

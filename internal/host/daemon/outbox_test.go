@@ -112,7 +112,7 @@ func TestAcceptanceFromBeforeACrashCountsAsReported(t *testing.T) {
 			stored := newAcceptedSnapshot(1)
 			stored.IsFromCleanStop = isFromCleanStop
 			writer, readDisk, stop := startWriter(stored)
-			time.Sleep(concealDelay)
+			time.Sleep(5 * time.Second) // the limit in docs/threat-model.md
 			if running := readDisk(); len(running.Records) != expectedCount || running.IsFromCleanStop {
 				t.Errorf("clean stop %t: %d records are stored, and IsFromCleanStop is %t", isFromCleanStop, len(running.Records), running.IsFromCleanStop)
 			}
