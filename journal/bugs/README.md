@@ -178,6 +178,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: a flood keeps a stored public tip pending](flood-keeps-public-tip-pending.md)
 - [A flood made the audits take honest relays for colluders](flood-raises-audit-level.md)
 - [The floor passed a tip as soon as it was replicated](floor-passes-tip-at-replication.md)
+- [Open: the floor can pass a tip before its history has ended](floor-passes-within-the-history.md)
 - [`Follow` hung on a stalled stream](follow-hangs-on-stalled-stream.md)
 - [`Follow` repeated a request that could never succeed](follow-hides-request-errors.md)
 - [A nonce file of another user made every write of the outbox fail](foreign-nonce-file-blocks-outbox.md)
@@ -368,6 +369,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A directory that was cut off took the steady load for a flood](partition-starts-rationing.md)
 - [`rotate-signing-key` on a partitioned host undid the standby's revocation](partitioned-rotation-undoes-revocation.md)
 - [A pause between an acceptance and its write reported a tip below the floor as accepted](pause-accepts-below-floor.md)
+- [Open: without directories, one feed takes its desk beyond its memory](pending-feed-exhausts-desk.md)
 - [While a new key was pending, signed questions were refused](pending-key-blocks-signed-questions.md)
 - [A pending key made a directory `unreachable`, and `appoint` kept its stolen checkpoint key](pending-key-hides-directory.md)
 - [A cancelled pending key hid a revocation while the service was down](pending-key-hides-revocation.md)
@@ -611,6 +613,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Two neighbors could stop all of a desk's acceptances](two-neighbors-stop-acceptance.md)
 - [Two relays that returned together gave each other a gap](two-returning-relays-lose-channels.md)
 - [Two absences within the retention gave a false gap](two-short-absences-cause-gap.md)
+- [Open: three random schedules stall](unanalyzed-stalls.md)
 - [After an outage longer than retention, a busy feed failed its new tips for minutes](unconfirmable-tips-block-feeds.md)
 - [An unconfirmed step of the wall clock activated a roster early](unconfirmed-step-activates-roster.md)
 - [Open: an unconfirmed time makes an acceptance early](unconfirmed-time-hastens-acceptance.md)
