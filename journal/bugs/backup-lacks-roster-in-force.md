@@ -9,3 +9,5 @@
 **Fix.** It also has the node's earlier rosters.
 
 **Test.** `TestBackupHasTheRosterInForceWhileAnotherIsPending`.
+
+**Open.** An independent test of the fix found another form on real processes, which no test covers yet. With another `data_dir`, `recover` still waits for the activation: the backup has those rosters in the default directory, but its `node.toml` keeps the setting.

@@ -11,3 +11,5 @@
 **Cost.** In that case the stolen node key is listed for one more roster.
 
 **Test.** `TestDirectoryKeepsItsKeyUntilReadmittedRelaysAreBack`.
+
+**Open.** An independent test of the fix found another form on real processes, which no test covers yet. With four directories, the desks stay stranded: the readmitting roster needs the quorum that the thief has revoked, and `appoint` takes only the thief's relays. `directories appoint directory` brought them back in one run, with a gap at every desk.

@@ -23,7 +23,10 @@ It costs a second rotation, with the flag, if a thief has raced one without it.
 The service now signs only with the key that it has examined.
 
 **Open, with a single directory.** Three false confirmations permit over 200 rosters, which exceed the standby's gap. Naming those serials as unknown would also shut out the members that hold this host's own rosters.
-A false `--stolen` has the same result.
+A false `--stolen` has the same result. An independent test of the third fix showed two more cases on real processes:
+
+- One false confirmation and two rotations undo the revocation, because the third key's roster drops the unspread range of the second.
+- After a plain rotation at the start of a partition, the relay that holds the refused roster stays ready and gets all tips, and the revoked desk reads them there. The tests check only that members refuse the roster.
 
 | Rejected, without building | Why |
 |---|---|
@@ -32,4 +35,4 @@ A false `--stolen` has the same result.
 
 **Tests.** `TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation` and `TestChainOrdersTheOperator/PartitionedSingleDirectoryUndoesNoRevocation`.
 `TestRotationBeforeASingleDirectoryNoticesItsPartitionUndoesNoRevocation`, `TestReplacementOfAStolenKeyOvertakesUnseenRosters` and `TestRotationDuringAPollAwaitsTheNextOne`.
-`TestRepeatedFalseNoNetworkConfirmationsUndoNoRevocation` is expected to fail.
+`TestRepeatedFalseNoNetworkConfirmationsUndoNoRevocation` and `TestSecondRotationAtAPartitionedSingleDirectoryUndoesNoRevocation` are expected to fail.

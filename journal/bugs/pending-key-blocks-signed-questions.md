@@ -7,3 +7,5 @@
 **Fix.** It uses the keys of the roster in force. For that, the registry keeps the previous signing key.
 
 **Test.** `TestNameIsCertifiedForTheRosterInForce`.
+
+**Open.** An independent test of the fix found another form on real processes, which no test covers yet. A second rotation while the first is pending overwrites the previous key, and blocks signed questions until the first is in force.

@@ -10,3 +10,5 @@
 | A description in ISO-8859-1 was "no answer" | Only UTF-8 was decoded, and the error was discarded | The declared encoding applies, and the error is reported |
 
 **Test.** `TestPortMappingSurvivesFaults`.
+
+**Open.** An independent test of the fix found another form on real processes, which no test covers yet. After a crash and a new private address, the UPnP mapping stays with the previous address until its lease ends, because `addPort` does not handle the router's error 718.

@@ -294,6 +294,17 @@ func TestRepeatedFalseNoNetworkConfirmationsUndoNoRevocation(t *testing.T) {
 	})
 }
 
+func TestSecondRotationAtAPartitionedSingleDirectoryUndoesNoRevocation(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		standby, service := f.restoreBackup(), f.createPartitionedServer()
+		checkNoError(t, errors.Join(f.ConfirmNoNetwork(), f.RotateSigningKey(f.GetOperatorKeyFile()), standby.Revoke([]string{"0"})))
+		revoking := standby.publishRoster()
+		checkNoError(t, describeUndoneRevocation(revoking, f.requestRoster(service)))
+		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+		knownbug.ExpectFailure(t, "no-network-fork-undoes-revocation", describeUndoneRevocation(revoking, f.requestRoster(service)))
+	})
+}
+
 func TestRecoveryAmongRevokedRelaysUndoesNoRevocation(t *testing.T) {
 	runWithFakeTime(t, func(t *testing.T, f *fixture) {
 		restored := f.restoreBackup()
