@@ -10,3 +10,19 @@ Each bug's entry has the costs that only its fix has. This one has the measureme
 |---|---|---|---|
 | 25a6ab51 | 107, 115 and 130 µs | 0.82 to 0.84% | 20 to 21 MiB |
 | 48a64b2c, which [writes the outbox every second and has 8 processors](bugs/outbox-writes-name-sender.md) | 125, 127 and 130 µs | 1.09 to 1.10% | 22 to 23 MiB |
+
+A second comparison gave each benchmark 8 cores, beside a simulation. Other tenants delayed its host, so its ranges are wide.
+
+| Commit | CPU per delivery at 200 tips/s | Share of a core when idle | Largest PSS at 200 tips/s |
+|---|---|---|---|
+| 25a6ab51 | 102, 127 and 156 µs | 0.78 to 1.00% | 21 MiB |
+| bbb42787, with all fixes up to it | 118, 138 and 160 µs | 1.00 to 1.27% | 22 to 23 MiB |
+
+## Latency
+
+`treecast-lab sim scenarios/peak.toml --peers 1000`, with the scenario's seed. The simulation is deterministic, so each row is one result. Nothing was lost or late.
+
+| Commit | Submission to 99%, p50 and p99 | Acceptance, p50 and p99 |
+|---|---|---|
+| 25a6ab51 | 3.75 and 15.4 s | 6.2 and 18.1 s |
+| bbb42787 | 3.75 and 14.8 s | 6.9 and 17.8 s |

@@ -113,6 +113,7 @@ From reading, unless a run is named:
 - A sender's `FindLogged` may read a cold disk inside the core, at a public retry deadline.
 - Any member can replay tips below the floor into every pool, at the cost of a new tip.
 - If a start's first write of the outbox fails, the file still says that the stop was clean, which might permit a false cancellation after a crash.
+- A postponed `rotate directory` prints that it has created a key. An undo keeps a thief's huge `history_mib`, and UPnP stays on a service that disconnects later.
 - A thief who always keeps a roster pending may block a new signing key.
 - `checkPortMapping` in the router's test looks for a text that `join` always prints.
 

@@ -17,6 +17,10 @@ The changed tests were as strict as before, apart from the withdrawn delivery of
 No changed test hides a failure. The daemon's tests no longer pinned the concealment at 5 s, and one does again. Three tests permit one more second before a write, which is the schedule.
 In the [reverted deferral](bugs/short-outage-names-sender.md), `TestRetriedOneShotBroadcastStaysInWindowsAfterARestart` is vacuous, and `TestCrashDuringABurstKeepsItsTreesCounted` is weaker.
 
+## The operator's tools
+
+No test was weakened. The test of a download budget below the minimum now expects a warning, but checks neither its code nor that the minimum applies. The tests of a key rotation check only that members refuse the roster.
+
 ## Not reviewed yet
 
 - **The checkers:** the exceptions of the new limits under `require_recovery`; a new exception of invariant 7 for a tip that a new epoch lists again; invariant 9, which permits repeats with a doubling delay instead of two;
