@@ -31,6 +31,10 @@ func (core *unreadyCore) Submit(clock.Local, outbox.Submission) (outbox.Receipt,
 	return outbox.Receipt{}, &outbox.BusyError{IsStarting: true, RetryAfter: time.Millisecond}
 }
 
+func (*unreadyCore) CloseChannel(string) (outbox.ClosureID, error) {
+	return 0, outbox.ErrUnknownChannel
+}
+
 type backendWithoutStatus struct{ *backend }
 
 func (backendWithoutStatus) GetStatus(context.Context) (api.Status, error) { return api.Status{}, nil }
