@@ -431,6 +431,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Relays confirmed checkpoints that a power loss then erased](relays-confirm-unsynced-checkpoints.md)
 - [The release archives lacked their dependencies' licence notices](release-lacks-licence-notices.md)
 - [Retention removed the indexes that a damaged key file needed](removal-before-key-repair-duplicates-tips.md)
+- [Removing a pin wrote its amendment to the archive](removed-pin-stays-in-archive.md)
 - [A successor's last bursts were futile without its failed predecessor](removed-successor-gets-no-resend.md)
 - [A sender with a longer retention accepted a tip that the network had removed](removed-tip-is-accepted.md)
 - [`invite --renew` cancelled completed joins](renew-cancels-join.md)

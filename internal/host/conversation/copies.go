@@ -47,7 +47,7 @@ func (log *Log) invalidateCopies() {
 	log.copies = nil
 }
 
-// retainAmendments stores a copy of the latest amendment of each pin. The copy of another author moves to the archive.
+// retainAmendments stores a copy of the latest amendment of each pin. The copy of another author moves to the archive if the log has its tip.
 func (log *Log) retainAmendments(ctx context.Context) error {
 	log.retainMutex.Lock()
 	defer log.retainMutex.Unlock()
@@ -71,11 +71,16 @@ func (log *Log) retainAmendments(ctx context.Context) error {
 		}
 	}
 	for author, amendment := range kept.amendments {
-		if _, isPinned := kept.tips[author]; !isPinned {
+		if _, isPinned := kept.tips[author]; isPinned {
+			continue
+		}
+		isChanged = true
+		// The archive would show an erased pin. An earlier release's file also has the amendments of tips that are yet to arrive.
+		if tip, err := log.findTip(author); tip != nil || err != nil || kept.isMigrationDue {
 			released = append(released, amendment.Entry)
 		}
 	}
-	if !isChanged && len(released) == 0 {
+	if !isChanged {
 		return nil
 	}
 	// A copy of what the log still has would show in the archive that its tip was pinned.
