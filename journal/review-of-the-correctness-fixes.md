@@ -21,12 +21,20 @@ In the [reverted deferral](bugs/short-outage-names-sender.md), `TestRetriedOneSh
 
 No test was weakened. The test of a download budget below the minimum now expects a warning, but checks neither its code nor that the minimum applies. The tests of a key rotation check only that members refuse the roster.
 
+## The checkers
+
+| Change | Verdict |
+|---|---|
+| The schedule of framing had a drain limit of 90 s | Weaker. It has 1,200 s again |
+| Invariant 7 excused a tip behind a channel gap that a new epoch lists again | Too broad. It now needs a fork, under which that invariant used to be off. In `reordering-after-a-rollback-of-all`, one such tip had been accepted |
+| A test of the outbox replaced the two schedules of an early acceptance | It covers less. Both are kept schedules again |
+| `findLosses` counts every discarded history and permitted fork, and a loss ends the check of gaps without a cause | **Weaker by reading, and not repaired** |
+| `checkLateCatchUp` has no limit after a loss, or for a desk with a budget | **Weaker by reading, and not repaired.** The old rules of this row and the last fired in none of 116 kept schedules |
+| Invariant 9 permits more than two repeats, with a doubling delay | Weaker on purpose. Its cost to anonymity is not measured |
+| The later marks of `postpone` | As strong: the control names 26.2%, against 25.5% before |
+| Three pooled seeds of `signed-hour` | As strict: each passes alone |
+| `AllowNeedlessGaps`, the repeated `join` of an earlier release, and `.ci/run` | Not weaker |
+
 ## Not reviewed yet
 
-- **The checkers:** the exceptions of the new limits under `require_recovery`; a new exception of invariant 7 for a tip that a new epoch lists again; invariant 9, which permits repeats with a doubling delay instead of two;
-  the pooled seeds of the control `signed-hour`; and the later marks of the behavior `postpone`.
-- **The open schedules:** that of framing has a drain limit of 90 s instead of 1,200 s, and so shows a weaker symptom. A test of the outbox replaces the two of an early acceptance.
-  `TestNewMonitorIssuesTokensWithoutTheOperator` tolerates a long wait for an answer.
-- **The fault tests:** `AllowNeedlessGaps`, and the repeated `join` of an earlier release.
-- **The conversations:** `TestRepliesReportTheGapsAfterTheirTip`, `TestRetractionLastsAsLongAsItsTip`, `TestImitatedFramesAreOrdinaryTips`, `TestTokenAndItsSessionsEndOnlyByRevocationOrANewAPIToken`,
-  `TestInboxOpensAPinnedTipByItsLinkAfterRetention` and `FuzzParse`.
+The changed tests of the conversations, the queries, the web inbox and the directories, and the checkers' own unit tests.

@@ -22,7 +22,6 @@ the retry delay is minutes long, and successors wait behind them.
 
 Listing pairs whole would improve only those 500 s. The monitor needs evidence that does not depend on the median debt, such as the losses of each edge.
 
-Later changes of the core moved those runs, and none of the seeds 42 to 97 then had a pending tip after 20 minutes. The schedule now allows 90 s.
-Of 16 seeds, one exceeds that, and none does if the colluders only drop.
+Each change of the core moves those runs, and few seeds show the bug: at one commit none of 42 to 97 did. With seed 18, 14 tips are pending after 20 minutes, and with seed 23 one takes 1,350 s.
 
 Expected failure: `TestOpenSchedulesKeepThePromises`.

@@ -191,8 +191,8 @@ func (checker *Checker) checkProgress(report *Report, index listingIndex) {
 					!recorder.delivered.Contains(position) || recorder.hasSkipped(index.ids[position]) {
 					continue
 				}
-				// A new epoch can list a broadcast again that a channel gap has ruled out.
-				isListedAgain := index.placements[number].listedAt < lastEpoch.at && position >= lastEpoch.Base.Listed.End
+				// After a fork, a new epoch can list a broadcast again that a channel gap has ruled out.
+				isListedAgain := len(checker.chain.forks) > 0 && index.placements[number].listedAt < lastEpoch.at && position >= lastEpoch.Base.Listed.End
 				if !isListedAgain || !recorder.hasChannelGap(record.receipt.tag, record.receipt.sequence) {
 					skipped[peer].add(1, "peer %d, position %d", peer, position)
 				}
