@@ -114,6 +114,10 @@ From reading, unless a run is named:
 - Any member can replay tips below the floor into every pool, at the cost of a new tip.
 - If a start's first write of the outbox fails, the file still says that the stop was clean, which might permit a false cancellation after a crash.
 - A postponed `rotate directory` prints that it has created a key. An undo keeps a thief's huge `history_mib`, and UPnP stays on a service that disconnects later.
+- `appoint` during a single directory's restart rebuilt the index without waiting, in one run. With 6 of 10 relays running, it took 38 s or more.
+- A delay of 5 ms per read of `directory.db` nearly halted the chain at 40 tips/s, while all four directories were `live`.
+- `parseBodies` strips unbound tokens whether or not the revised rules apply, so a corrupt leader may split directories of two releases. A restarted directory may accept a handover with a stale head.
+- One run returned `listed` for a fresh tip under load, with four of eight nodes damaged.
 - A thief who always keeps a roster pending may block a new signing key.
 - `checkPortMapping` in the router's test looks for a text that `join` always prints.
 

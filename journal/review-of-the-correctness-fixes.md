@@ -35,6 +35,14 @@ No test was weakened. The test of a download budget below the minimum now expect
 | Three pooled seeds of `signed-hour` | As strict: each passes alone |
 | `AllowNeedlessGaps`, the repeated `join` of an earlier release, and `.ci/run` | Not weaker |
 
+## The directories, the conversations and the queries
+
+The directories' tests are as strict as before. Three of the others are not, by reading, and have not been repaired:
+
+- The test of a flood of corrections looks up one marker instead of running the real count.
+- The sample of `TestKeysChangeOnlyWithKeyVersion` does not exercise the new folding.
+- The replacement of `TestOwnerIsErasedWithItsReceipt` does not check the owner's erasure.
+
 ## Not reviewed yet
 
-The changed tests of the conversations, the queries, the web inbox and the directories, and the checkers' own unit tests.
+The changed tests of the web inbox, and the checkers' own unit tests.

@@ -16,6 +16,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The leak budget undercounted answers and amendments](amendments-go-uncharged.md)
 - [One neighbor could make a node strict without any message](announcements-cause-strict-mode.md)
 - [Any violation passed for an open bug](any-violation-passes-for-open-bug.md)
+- [Open: `appoint` just after a restart of all relays voids the whole history](appointment-after-a-restart-voids-history.md)
 - [During a pending roster, `appoint` did not say until when the service must run](appointment-omits-grant-time.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
 - [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
@@ -622,6 +623,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
 - [The steps after a break-in revived replaced keys](undo-revives-replaced-key.md)
+- [An archive that could not be listed stopped retention silently](unlistable-archive-stops-retention.md)
 - [A successor that was delivered without its listing reordered a channel](unlisted-successor-reorders-channel.md)
 - [A key file that was lost as a whole blocked or repeated tips](unopenable-key-file-prevents-start.md)
 - [A watermark that one start could not open hid the loss of the log](unopenable-watermark-hides-erasure.md)

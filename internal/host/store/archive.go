@@ -96,13 +96,17 @@ func (log *diskLog) runArchiver(archiver Archiver, first, end inbox.Position) {
 		}
 	}()
 	hidden, err := archiver(ctx, first, end)
-	for ; err != nil; hidden, err = archiver(ctx, first, end) { // Readers get the error from their own calls.
+	for ; err != nil; hidden, err = archiver(ctx, first, end) {
+		if ctx.Err() == nil {
+			log.setFailure(&log.archiverErr, fmt.Errorf("retention waits for the archive: %w", err))
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(retryInterval):
 		}
 	}
+	log.setFailure(&log.archiverErr, nil)
 	log.archive.mutex.Lock()
 	defer log.archive.mutex.Unlock()
 	log.archive.archivedEnd, log.archive.isArchiving = end, false

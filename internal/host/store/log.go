@@ -87,8 +87,8 @@ type diskLog struct {
 	// keyFiles are those of root.keyFiles. The slices are replaced, never modified.
 	keyFiles map[message.Hour][]*keyFile
 	// syncNotification, if not nil, is closed when the synced end next advances.
-	syncNotification          chan struct{}
-	commitErr, maintenanceErr error
+	syncNotification                       chan struct{}
+	commitErr, maintenanceErr, archiverErr error
 	// commitStartTime is zero unless a commit is in progress.
 	commitStartTime time.Time
 }

@@ -206,7 +206,7 @@ func (store *Store) Log() inbox.Log { return store.log }
 func (store *Store) Err() error {
 	store.log.mutex.Lock()
 	defer store.log.mutex.Unlock()
-	return cmp.Or(store.log.getCommitErrorLocked(), store.log.maintenanceErr, store.database.getWriteError())
+	return cmp.Or(store.log.getCommitErrorLocked(), store.log.maintenanceErr, store.log.archiverErr, store.database.getWriteError())
 }
 
 // Close syncs everything and releases the directory. After an error, entries from

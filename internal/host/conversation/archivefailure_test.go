@@ -1,0 +1,31 @@
+package conversation
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"treecast/internal/core/inbox"
+)
+
+func TestArchiveThatStopsRetentionIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.appendMessages(f.signFrame(drawSecret(), frameRetraction, 1, 9))
+	path := filepath.Join(f.directory, "archive")
+	checkNoError(t, os.RemoveAll(path))
+	checkNoError(t, os.WriteFile(path, nil, 0o600))
+	f.reopenLog() // This starts a new segment.
+	log := f.Store.Log()
+	end := log.End()
+	f.now = f.now.Add(2 * time.Hour)
+	f.appendMessages(f.signPayload(newChannel(), []byte("later")))
+	log.SetProgress(&inbox.Progress{LogEnd: log.End()}, true)
+	waitUntil(t, "a storage error", func() bool {
+		log.SetRetention(f.now, end)
+		return f.Err() != nil
+	})
+	checkNoError(t, os.Remove(path))
+	f.removeBefore(end)
+	waitUntil(t, "the end of the error", func() bool { return f.Err() == nil })
+}
