@@ -34,6 +34,7 @@ func (report *Report) checkExposure(plan *scenario.Plan, shares NamedShares) {
 		}
 	}
 	checkShare("the accepted broadcasts", shares.All)
+	report.addOmission(shares.UnseenCount > 0, "P4", "pending and failed broadcasts that no colluder has seen yet: %d", shares.UnseenCount)
 	report.addOmission(shares.Retried == nil, "P4", "no broadcast is known to have been retried")
 	if shares.Retried != nil {
 		checkShare("the retried broadcasts", *shares.Retried)

@@ -123,8 +123,8 @@ type Report struct {
 	IngressMbitSPerNode *float64 `json:"ingress_mbit_s_per_node"`
 	UploadMbitSPerNode  *float64 `json:"upload_mbit_s_per_node"`
 
-	// AcceptedBroadcasts names the senders, so it is not part of the report file.
-	AcceptedBroadcasts []AcceptedBroadcast `json:"-"`
+	// StoredBroadcasts names the senders, so it is not part of the report file.
+	StoredBroadcasts []StoredBroadcast `json:"-"`
 	// ColluderUptimes lists the processes whose observations a complete log has.
 	ColluderUptimes []Uptime `json:"-"`
 	Anonymity
@@ -162,7 +162,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	checker.checkSkips(report, excesses, measurements.End)
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
-	report.AcceptedBroadcasts = checker.collectAcceptedBroadcasts(reaches)
+	report.StoredBroadcasts = checker.collectStoredBroadcasts(reaches)
 	checker.checkAnswers(report, reaches, excesses)
 	checker.checkRecovery(report, reaches, excesses, measurements.End)
 	report.ColluderUptimes, report.rootCellCount = checker.listColluderUptimes(measurements.End), measurements.MaxSenderCopies

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -97,19 +98,21 @@ type Submission struct {
 // SenderKill is a crash that a submission's progress triggers.
 type SenderKill struct {
 	When KillPoint
+	// Spread is Fault.Spread.
+	Spread time.Duration
 	// RestartAfter is 0 if the sender does not restart.
 	RestartAfter time.Duration
 	// Disk is never DiskRolledBack.
 	Disk Disk
 }
 
-// GetKillDelay spreads the kills of KillWhenSubmitted over the 3 ms in which a node
+// GetKillDelay spreads the kills of KillWhenSubmitted, by default over the 3 ms in which a node
 // reads, signs, stores and answers a submission.
 func (submission Submission) GetKillDelay() time.Duration {
 	if submission.Kill == nil || submission.Kill.When != KillWhenSubmitted {
 		return 0
 	}
-	return time.Duration(submission.Number%30) * 100 * time.Microsecond
+	return time.Duration(submission.Number%30) * cmp.Or(submission.Kill.Spread, 3*time.Millisecond) / 30
 }
 
 // ChannelNames lets a driver's clients continue in a new channel once the anonymity budget has ended theirs. It is safe for concurrent use.

@@ -169,6 +169,9 @@ type Control struct {
 	FailedBurstCount int `toml:"failed_bursts"`
 	// Weakness is a flaw of all honest peers. The driver refuses a name that it does not know.
 	Weakness string `toml:"weakness"`
+	// DisclosesTrees tells the estimator disclosed_trees the rounds of each broadcast's trees, and which cells are probes.
+	// It supports one tree per sender and round.
+	DisclosesTrees bool `toml:"disclose_trees,omitempty"`
 }
 
 // The basic adversary behaviors.
@@ -238,6 +241,8 @@ type Fault struct {
 	When      KillPoint `toml:"when"`
 	HostCount int       `toml:"hosts"`
 	Disk      Disk      `toml:"disk"`
+	// Spread is the interval after the request over which the kills of KillWhenSubmitted are spread, by default 3 ms.
+	Spread Seconds `toml:"spread_s,omitempty"`
 	// Rollback is the age at At of the copy that DiskRolledBack restores, by default 5 s.
 	Rollback Seconds `toml:"rollback_s"`
 	Step     Seconds `toml:"step_s"`

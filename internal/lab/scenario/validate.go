@@ -29,7 +29,7 @@ const (
 // faultKeys lists the keys that each kind of fault reads, besides kind, at_s and duration_s.
 var faultKeys = map[FaultKind][]string{
 	FaultCrash:         {"share", "disk", "rollback_s"},
-	FaultKillSender:    {"share", "disk", "until_s", "when"},
+	FaultKillSender:    {"share", "disk", "until_s", "when", "spread_s"},
 	FaultHostLoss:      {"hosts", "disk", "rollback_s"},
 	FaultRestartAll:    {"disk", "rollback_s"},
 	FaultDirectoryLoss: {"count", "disk", "rollback_s"},
@@ -162,7 +162,7 @@ func (v *validator) checkFault(prefix string, fault Fault) {
 	if !isKnown {
 		return
 	}
-	for _, key := range []string{"share", "until_s", "when", "hosts", "disk", "rollback_s", "step_s", "direction", "count", "directories"} {
+	for _, key := range []string{"share", "until_s", "when", "spread_s", "hosts", "disk", "rollback_s", "step_s", "direction", "count", "directories"} {
 		_, isSet := v.lines[prefix+key]
 		v.require(!isSet || slices.Contains(keys, key), prefix+key, "does not apply to kind %q", fault.Kind)
 	}
@@ -174,6 +174,8 @@ func (v *validator) checkFault(prefix string, fault Fault) {
 	}
 	checkNumber(v, prefix+"until_s", fault.Until, fault.At, maxSeconds)
 	checkChoice(v, prefix+"when", fault.When, KillWhenAccepted, KillWhenPending, KillWhenSubmitted)
+	checkNumber(v, prefix+"spread_s", fault.Spread, 0, maxSeconds)
+	v.require(fault.Spread == 0 || fault.When == KillWhenSubmitted, prefix+"spread_s", "applies only if when is %q", KillWhenSubmitted)
 	checkNumber(v, prefix+"hosts", fault.HostCount, 1, roster.MaxMemberCount)
 	checkNumber(v, prefix+"count", fault.Count, 1, roster.MaxMemberCount)
 	checkNumber(v, prefix+"directories", fault.DirectoryCount, 0, roster.MaxMemberCount)

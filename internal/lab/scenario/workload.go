@@ -139,7 +139,7 @@ func (load *workload) addSubmission(phase Phase, submission Submission) {
 			load.random.Float64() >= fault.Share {
 			continue
 		}
-		submission.Kill = &SenderKill{When: fault.When, RestartAfter: fault.Duration.Duration(), Disk: fault.Disk}
+		submission.Kill = &SenderKill{When: fault.When, Spread: fault.Spread.Duration(), RestartAfter: fault.Duration.Duration(), Disk: fault.Disk}
 		if fault.Duration == 0 {
 			load.outages[submission.Sender] = append(load.outages[submission.Sender], outage{submission.At, forever})
 		}

@@ -17,6 +17,7 @@ import (
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
+	"treecast/internal/lab/adversary/observation"
 	"treecast/internal/lab/scenario"
 )
 
@@ -32,6 +33,8 @@ type Controller struct {
 	bursts map[message.ID][]uint64
 	// burstSizes holds the attempts of each burst. A window is one attempt.
 	burstSizes map[message.ID][]int
+	// disclosure is nil without control.disclose_trees.
+	disclosure *observation.Disclosure
 }
 
 // New returns the Controller for the [control] table of plan.
@@ -41,9 +44,28 @@ func New(plan *scenario.Plan) (*Controller, error) {
 		return nil, fmt.Errorf("control.weakness is %q; it must be one of %s",
 			plan.Control.Weakness, strings.Join(slices.Sorted(maps.Keys(weaknesses)), ", "))
 	}
-	return &Controller{
-		plan: plan, newWeakness: newWeakness, bursts: map[message.ID][]uint64{}, burstSizes: map[message.ID][]int{},
-	}, nil
+	controller := &Controller{plan: plan, newWeakness: newWeakness, bursts: map[message.ID][]uint64{}, burstSizes: map[message.ID][]int{}}
+	if plan.Control.DisclosesTrees {
+		controller.disclosure = &observation.Disclosure{TreeRounds: map[string][]uint64{}, FirstHops: map[uint64]map[roster.Index]roster.Index{}}
+	}
+	return controller, nil
+}
+
+// GetDisclosure returns nil without control.disclose_trees. No peer may run during or after the call.
+func (controller *Controller) GetDisclosure() *observation.Disclosure { return controller.disclosure }
+
+// discloseTree takes the first cell of a sender's tree, and the messages that it carries outside a window.
+func (controller *Controller) discloseTree(sender roster.Index, root wire.AddressedPacket, ids []message.ID) {
+	disclosure, round := controller.disclosure, root.Packet.Cell.Round
+	controller.mutex.Lock()
+	defer controller.mutex.Unlock()
+	if disclosure.FirstHops[round] == nil {
+		disclosure.FirstHops[round] = map[roster.Index]roster.Index{}
+	}
+	disclosure.FirstHops[round][sender] = root.To
+	for _, id := range ids {
+		disclosure.TreeRounds[id.String()] = append(disclosure.TreeRounds[id.String()], round)
+	}
 }
 
 // WrapCore takes a node.Node that has had no event, and returns the core to run.

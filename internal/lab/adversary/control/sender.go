@@ -41,6 +41,8 @@ type sender struct {
 type release struct {
 	round uint64
 	ids   []message.ID
+	// isShared: an earlier copy has the same cell for the merge layer.
+	isShared bool
 }
 
 func newSender(controller *Controller, config node.Config, now clock.Local) *sender {
@@ -84,7 +86,13 @@ func (s *sender) TakeActions() node.Actions {
 	s.tap.isRoundSealed = len(s.tap.plaintexts) > 0
 	for _, outgoing := range actions.Packets {
 		if isFirstHop(outgoing) {
-			s.recordRoot(outgoing.Packet.Cell)
+			found := s.recordRoot(outgoing.Packet.Cell)
+			if cell := outgoing.Packet.Cell; s.controller.disclosure != nil && onion.HeaderID(cell.Header) == s.tap.lastHeader {
+				if found.isShared || found.round != cell.Round {
+					found.ids = nil
+				}
+				s.controller.discloseTree(s.config.Self, outgoing, found.ids)
+			}
 		}
 	}
 	if actions.OutboxWrite != nil {
@@ -93,13 +101,13 @@ func (s *sender) TakeActions() node.Actions {
 	return actions
 }
 
-func (s *sender) recordRoot(cell *wire.Cell) {
+func (s *sender) recordRoot(cell *wire.Cell) release {
 	if cell.Round != s.round {
 		s.round = cell.Round
 		maps.DeleteFunc(s.sharedCells, func(_ onion.HeaderID, shared release) bool { return shared.round < cell.Round })
 	}
 	if len(s.pending) == 0 {
-		return
+		return release{}
 	}
 	found := s.readRelease(cell)
 	for _, id := range found.ids {
@@ -108,16 +116,18 @@ func (s *sender) recordRoot(cell *wire.Cell) {
 	if len(found.ids) > 0 {
 		s.attemptCells = append(s.attemptCells, cell)
 	}
+	return found
 }
 
 // readRelease peels one of the node's own cells down to a leaf, or to where its cover ends.
 func (s *sender) readRelease(cell *wire.Cell) release {
 	if shared, isShared := s.sharedCells[onion.HeaderID(cell.Header)]; isShared {
+		shared.isShared = true
 		return shared
 	}
 	peeled, _ := s.codec.Peel(cell) // a header that tap lacks belongs to cover
 	if len(peeled.Children) == 0 {
-		return release{cell.Round, listContentIDs(s.config.Roster, peeled)}
+		return release{round: cell.Round, ids: listContentIDs(s.config.Roster, peeled)}
 	}
 	found := s.readRelease(peeled.Children[0].Packet.Cell)
 	if uint32(cell.Layer) == s.config.Roster.Parameters.MergeLayer {
@@ -134,6 +144,8 @@ type tap struct {
 	plaintexts, olderPlaintexts map[onion.HeaderID][]byte // nil while nothing is pending
 	// isRoundSealed: the next header belongs to a later round than plaintexts.
 	isRoundSealed bool
+	// lastHeader is the root of the latest tree, because a node builds its probes first and each tree from its leaves.
+	lastHeader onion.HeaderID
 }
 
 // tapWriter passes the headers that it seals to its tap.
@@ -144,13 +156,16 @@ type tapWriter struct {
 
 func (t tapWriter) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	sealed, err := t.HeaderCipher.Seal(random, recipient, associatedData, plaintext)
-	if err == nil && t.plaintexts != nil {
+	if err != nil {
+		return nil, err
+	}
+	if t.lastHeader = onion.HeaderID(sealed); t.plaintexts != nil {
 		if t.isRoundSealed {
 			t.plaintexts, t.olderPlaintexts, t.isRoundSealed = map[onion.HeaderID][]byte{}, t.plaintexts, false
 		}
 		t.plaintexts[onion.HeaderID(sealed)] = bytes.Clone(plaintext)
 	}
-	return sealed, err
+	return sealed, nil
 }
 
 // tapReader opens the headers that its tap has seen.

@@ -78,6 +78,9 @@ var definitions = []definition{
 	{name: "arrival_pattern", evidence: []evidenceKind{evidenceArrivalPattern, evidenceAllAttempts, evidenceCoverEnds}},
 	{name: "linked_tips", evidence: []evidenceKind{evidenceLinkedTips}},
 	{name: "tree_rate", evidence: append([]evidenceKind{evidenceTreeRate}, countingEvidence...)},
+	{name: "returned_desk", evidence: []evidenceKind{evidenceReturns, evidenceAllAttempts, evidenceDrops, evidenceWindows, evidenceUptime}},
+	{name: "stopped_retries", evidence: []evidenceKind{evidenceStoppedRetries, evidenceReturns, evidenceAllAttempts, evidenceDrops, evidenceWindows}},
+	{name: "disclosed_trees", evidence: []evidenceKind{evidenceDisclosedSeries}},
 }
 
 // Result holds one estimator's guesses.
@@ -87,6 +90,8 @@ type Result struct {
 	UsesChannel bool
 	// UsesTimer: it assumes that channels send on a timer.
 	UsesTimer bool
+	// UsesSeries: it names a desk's linked single tips together.
+	UsesSeries bool
 	// Guesses is parallel to Log.Messages.
 	Guesses []Guess
 }
@@ -119,8 +124,11 @@ type analysis struct {
 	downtime
 	silenceModel
 	busiestScores scores
-	// seriesScores holds the scores of each series of several single tips, under the digest of each tip.
-	seriesScores map[observation.Digest]scores
+	disclosureModel
+	// absences is in ascending order of peer.
+	absences []absence
+	// seriesScores and disclosedScores are results of scoreSeries.
+	seriesScores, disclosedScores map[observation.Digest]scores
 	// delayedRounds is indexed by the round of the release.
 	delayedRounds map[uint64]*delayedRound
 }
@@ -140,21 +148,23 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 	a := &analysis{
 		network: view, uptime: view.measureUptime(), copyCounter: view.fitCopyCounter(broadcasts, dropsByRound),
 		abstentionScores: view.scoreAbstentions(), burstSpan: view.measureBurstSpan(broadcasts),
-		timer: view.measureTimer(broadcasts, dropsByRound), downtime: view.measureDowntime(),
+		timer: view.measureTimer(broadcasts, dropsByRound), downtime: view.measureDowntime(), absences: view.listAbsences(),
 	}
 	channels, starts := splitChannels(broadcasts)
 	a.assignTicks(channels)
+	a.fitDisclosureModel(summaries, broadcasts)
 	a.fitWindowModel(summaries, broadcasts)
 	a.fitArrivalModel(broadcasts)
 	a.traceDelayedCopies(broadcasts)
 	a.fitSilenceModel(broadcasts)
 	a.busiestScores = a.scoreBusiest(broadcasts)
-	a.seriesScores = a.scoreSeries(broadcasts)
+	a.seriesScores, a.disclosedScores = a.scoreSeries(broadcasts, a.addSeries), a.scoreDisclosedSeries(broadcasts)
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {
 		usesTimer := slices.ContainsFunc(defined.evidence, func(kind evidenceKind) bool { return slices.Contains(timerEvidence, kind) })
-		results[index] = Result{defined.name, !defined.isPerBroadcast, usesTimer, make([]Guess, len(broadcasts))}
+		usesSeries := slices.Contains(defined.evidence, evidenceLinkedTips) || slices.Contains(defined.evidence, evidenceDisclosedSeries)
+		results[index] = Result{defined.name, !defined.isPerBroadcast, usesTimer, usesSeries, make([]Guess, len(broadcasts))}
 	}
 	a.fitMarkEndModel(channels)
 	priors := a.learnPriors(channels)

@@ -106,6 +106,12 @@ const (
 	evidenceLinkedTips
 	// Those whose public tree rate suffices for the cells of a channel that were released in one round.
 	evidenceTreeRate
+	// Those that returned from an outage shortly before the release, and stopped in or before the signed hour.
+	evidenceReturns
+	// Those that stopped between an attempt that only colluders saw and the retry that did not follow.
+	evidenceStoppedRetries
+	// As evidenceLinkedTips, with the knowledge of observation.Disclosure (disclosure.go).
+	evidenceDisclosedSeries
 	evidenceKindCount
 )
 
@@ -143,6 +149,9 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceArrivalPattern:  (*analysis).addArrivalPattern,
 	evidenceLinkedTips:      (*analysis).addLinkedTips,
 	evidenceTreeRate:        (*analysis).addTreeRate,
+	evidenceReturns:         (*analysis).addReturns,
+	evidenceStoppedRetries:  (*analysis).addStoppedRetries,
+	evidenceDisclosedSeries: (*analysis).addDisclosedSeries,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

@@ -11,7 +11,7 @@ const fullWeight = 16
 
 // root is a first-layer cell of an honest sender, followed through a chain of colluders.
 type root struct {
-	sender roster.Index
+	sender, firstHop roster.Index
 	// lastLayer is that of the chain's last colluder.
 	lastLayer             uint8
 	isDropped, isCoverEnd bool
@@ -37,8 +37,8 @@ func (g *graph) summarizeFirstHops() (summary firstHops) {
 			}
 			last = next
 		}
-		sender := first.receptions[0].Parent
-		summary.roots = append(summary.roots, root{sender, uint8(last.layer), first.isDropped, last.isCoverEnd})
+		cell := first.receptions[0]
+		summary.roots = append(summary.roots, root{cell.Parent, cell.Relay, uint8(last.layer), first.isDropped, last.isCoverEnd})
 	}
 	honestShare := float64(len(g.suspects)) / float64(g.peerCount)
 	summary.sentCount = g.hiddenCounts[1] * g.poolSizes[1] * honestShare * g.Roster.Parameters.GetCoverShare(2, g.peerCount)

@@ -37,13 +37,13 @@ func (view *network) listSeries(broadcasts []broadcast) (series [][]*broadcast) 
 	return series
 }
 
-// scoreSeries returns analysis.seriesScores.
-func (a *analysis) scoreSeries(broadcasts []broadcast) map[observation.Digest]scores {
+// scoreSeries returns the scores that addSeries gives to each series of several single tips, under the digest of each tip.
+func (a *analysis) scoreSeries(broadcasts []broadcast, addSeries func(scores, []*broadcast)) map[observation.Digest]scores {
 	series := slices.DeleteFunc(a.listSeries(broadcasts), func(tips []*broadcast) bool { return len(tips) == 1 })
 	totals := make([]scores, len(series))
 	runParallel(len(series), func(index int) {
 		totals[index] = make(scores, a.peerCount)
-		a.addSeries(totals[index], series[index])
+		addSeries(totals[index], series[index])
 	})
 	scoresByDigest := map[observation.Digest]scores{}
 	for index, tips := range series {

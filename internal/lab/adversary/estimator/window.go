@@ -128,7 +128,7 @@ func (a *analysis) fitWindowModel(summaries []roundSummary, broadcasts []broadca
 	for index, summary := range summaries {
 		number := a.Rounds[index].Number
 		a.passWeights[number] = a.weighPasses(number, summary.firstHops, honestPassShare)
-		a.thinnedRoots[number] = slices.DeleteFunc(summary.firstHops.roots, func(cell root) bool {
+		a.thinnedRoots[number] = slices.DeleteFunc(slices.Clone(summary.firstHops.roots), func(cell root) bool {
 			return a.Roster.Parameters.GetCoverShare(int(cell.lastLayer)+1, a.peerCount) == 1
 		})
 		for count := range counts.received {

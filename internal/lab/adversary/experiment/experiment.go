@@ -29,7 +29,7 @@ const (
 	TruthFileName       = "truth.jsonl"
 )
 
-// Truth is the sender of one accepted broadcast.
+// Truth is the sender of one broadcast that was accepted, or that colluders saw.
 type Truth struct {
 	// ID and Tag are in hexadecimal.
 	ID       string       `json:"id"`
@@ -39,6 +39,8 @@ type Truth struct {
 	// BurstCount is 0 if it was not measured. For real processes, it is 2 if the broadcast arrived late enough for a
 	// second burst, and otherwise 0.
 	BurstCount int `json:"bursts"`
+	// IsInterrupted: it waited through an outage of its sender, and so counts as retried.
+	IsInterrupted bool `json:"interrupted,omitempty"`
 }
 
 // Outcome is what a run leaves for analysis.
@@ -46,6 +48,8 @@ type Outcome struct {
 	// Log is nil if the run had no colluder.
 	Log    *observation.Log
 	Truths []Truth
+	// unseenCount is checker.NamedShares.UnseenCount.
+	unseenCount int
 }
 
 // Simulate runs plan with recording colluders and the plan's [control] table, and
@@ -59,7 +63,7 @@ func Simulate(ctx context.Context, plan *scenario.Plan, options sim.Options) (*s
 	if err != nil {
 		return nil, nil, err
 	}
-	return result, analyze(plan, result.Report, collector, controller.CountBursts), nil
+	return result, analyze(plan, result.Report, collector, controller.CountBursts, controller.GetDisclosure()), nil
 }
 
 // Observe is Simulate without the estimators. The Log is nil if the run had no colluder.
@@ -96,12 +100,24 @@ func recordObservations(ctx context.Context, plan *scenario.Plan, options sim.Op
 	return result, collector, nil
 }
 
-func analyze(plan *scenario.Plan, report *checker.Report, collector *observation.Collector, countBursts func(message.ID) int) *Outcome {
-	outcome := &Outcome{Log: collector.BuildLog()}
-	for _, accepted := range report.AcceptedBroadcasts {
-		if collector.IsObserved(accepted.Tag) {
+func analyze(plan *scenario.Plan, report *checker.Report, collector *observation.Collector, countBursts func(message.ID) int,
+	disclosure *observation.Disclosure,
+) *Outcome {
+	outcome, isSeen := &Outcome{Log: collector.BuildLog()}, map[string]bool{}
+	if outcome.Log != nil {
+		outcome.Log.Disclosure = disclosure
+		for _, seen := range outcome.Log.Messages {
+			isSeen[seen.ID] = true
+		}
+	}
+	for _, stored := range report.StoredBroadcasts {
+		switch id := stored.ID.String(); {
+		case !collector.IsObserved(stored.Tag):
+		case stored.IsAccepted || isSeen[id]:
 			outcome.Truths = append(outcome.Truths,
-				Truth{accepted.ID.String(), accepted.Tag.String(), accepted.Sequence, accepted.Sender, countBursts(accepted.ID)})
+				Truth{id, stored.Tag.String(), stored.Sequence, stored.Sender, countBursts(stored.ID), stored.IsInterrupted})
+		default: // As a wrong guess, a tip that has yet to leave would lower the shares.
+			outcome.unseenCount++
 		}
 	}
 	if outcome.Log != nil && len(outcome.Truths) > 0 {

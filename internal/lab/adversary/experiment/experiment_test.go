@@ -72,6 +72,9 @@ func TestPositiveControls(t *testing.T) {
 		{"long-bursts", "arrival_pattern", "mixed_retries"},
 		{"parallel-trees", "tree_rate", "root_copies"},
 		{"linked-tips", "linked_tips", "arrival_pattern"},
+		{"linked-tips", "disclosed_trees", "linked_tips"},
+		{"returned-desk", "returned_desk", "combined"},
+		{"stopped-retries", "stopped_retries", "combined"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -155,7 +158,7 @@ func TestInstrumentationDoesNotChangeTheRun(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if *plain.Report.IngressRatio != *instrumented.IngressRatio || !reflect.DeepEqual(plain.Report.AcceptedBroadcasts, instrumented.AcceptedBroadcasts) {
+	if *plain.Report.IngressRatio != *instrumented.IngressRatio || !reflect.DeepEqual(plain.Report.StoredBroadcasts, instrumented.StoredBroadcasts) {
 		t.Errorf("ingress_ratio is %v without and %v with instrumentation, or the broadcasts differ", *plain.Report.IngressRatio, *instrumented.IngressRatio)
 	}
 }

@@ -26,12 +26,12 @@ func AnalyzeFiles(plan *scenario.Plan, report *checker.Report, directory fs.FS, 
 	}
 	// A real node does not reveal its bursts, so every broadcast that is slow enough counts as retried.
 	burstCounts := map[message.ID]int{}
-	for _, accepted := range report.AcceptedBroadcasts {
-		if accepted.MayBeRetried {
-			burstCounts[accepted.ID] = 2
+	for _, stored := range report.StoredBroadcasts {
+		if stored.MayBeRetried {
+			burstCounts[stored.ID] = 2
 		}
 	}
-	outcome := analyze(plan, report, collector, func(id message.ID) int { return burstCounts[id] })
+	outcome := analyze(plan, report, collector, func(id message.ID) int { return burstCounts[id] }, nil)
 	if outcome.Log == nil {
 		return outcome, nil
 	}

@@ -77,14 +77,14 @@ func checkTreeLimit(t *testing.T, natShare float64) error {
 		t.Fatal(err)
 	}
 	result, _, err := recordObservations(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: coalition.WrapCore}, controller)
-	if err != nil || len(result.Report.AcceptedBroadcasts) < 50 {
+	if err != nil || len(result.Report.StoredBroadcasts) < 50 {
 		t.Fatalf("expected 50 accepted broadcasts; the error is %v", err)
 	}
 	meanCount := 0.0
-	for _, accepted := range result.Report.AcceptedBroadcasts {
+	for _, accepted := range result.Report.StoredBroadcasts {
 		for _, size := range controller.ListBurstSizes(accepted.ID) {
 			if size > 1 {
-				meanCount += float64(size) / float64(len(result.Report.AcceptedBroadcasts))
+				meanCount += float64(size) / float64(len(result.Report.StoredBroadcasts))
 			}
 		}
 	}

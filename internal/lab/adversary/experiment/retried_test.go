@@ -35,7 +35,7 @@ func checkSlowBroadcasts(t *testing.T, keys string) {
 		t.Fatal(err)
 	}
 	retriedCount, suspectedCount := 0, 0
-	for index, accepted := range result.Report.AcceptedBroadcasts {
+	for index, accepted := range result.Report.StoredBroadcasts {
 		isRetried := outcome.Truths[index].BurstCount > 1
 		if isRetried {
 			retriedCount++

@@ -3,6 +3,7 @@ package experiment
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"treecast/internal/lab/adversary/estimator"
 	"treecast/internal/lab/checker"
@@ -25,7 +26,7 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 	}
 	// A broadcast within max_channel_length is exposed by all of its channel up to that
 	// length. One beyond it is in an unlimited channel, for which nothing is promised.
-	var promised, retried []trial
+	var promised, retried, interrupted []trial
 	byLength, lastIndexes := map[int][]trial{}, map[string]int{}
 	for _, truth := range slices.SortedStableFunc(slices.Values(outcome.Truths), func(a, b Truth) int { return cmp.Compare(a.Sequence, b.Sequence) }) {
 		index, isSeen := indexes[truth.ID]
@@ -34,8 +35,11 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 		}
 		prefix := trial{truth, index, index}
 		byLength[int(truth.Sequence)] = append(byLength[int(truth.Sequence)], prefix)
-		if truth.Sequence == 1 && truth.BurstCount > 1 {
+		if truth.Sequence == 1 && (truth.BurstCount > 1 || truth.IsInterrupted) {
 			retried = append(retried, prefix)
+		}
+		if truth.Sequence == 1 && truth.IsInterrupted {
+			interrupted = append(interrupted, prefix)
 		}
 		if truth.Sequence <= outcome.Log.Roster.Parameters.MaxChannelLength {
 			if promised = append(promised, prefix); isSeen || truth.Sequence == 1 {
@@ -50,10 +54,13 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 	shares := checker.NamedShares{
 		All: scoreBest(results, promised, 1), Top10: scoreBest(results, promised, estimator.RankedCount),
 		ByEstimator: map[string]checker.NamedShare{}, ByChannelLength: map[int]checker.NamedShare{},
-		UntimedByChannelLength: map[int]checker.NamedShare{},
+		UntimedByChannelLength: map[int]checker.NamedShare{}, UnseenCount: outcome.unseenCount,
 	}
 	if len(retried) > 0 {
 		shares.Retried = new(scoreBest(results, retried, 1))
+	}
+	if len(interrupted) > 0 {
+		shares.Interrupted = new(scoreBest(results, interrupted, 1))
 	}
 	for _, result := range results {
 		shares.ByEstimator[result.Name] = scoreEstimator(result, promised, 1)
@@ -110,17 +117,21 @@ func scoreBest(results []estimator.Result, trials []trial, suspectCount int) che
 
 // scoreEstimator counts the trials whose sender is among the first suspectCount suspects.
 func scoreEstimator(result estimator.Result, trials []trial, suspectCount int) checker.NamedShare {
-	namedCount, countsByTag := 0, map[string]int{}
+	namedCount, countsByGroup := 0, map[string]int{}
 	for _, next := range trials {
 		if guess, isSeen := next.getGuess(result); isSeen && slices.Contains(guess.Suspects[:suspectCount], next.truth.Sender) {
 			namedCount++
 		}
-		countsByTag[next.truth.Tag]++
+		if result.UsesSeries {
+			countsByGroup[strconv.Itoa(int(next.truth.Sender))]++
+		} else {
+			countsByGroup[next.truth.Tag]++
+		}
 	}
-	// The broadcasts of a channel are named together, so they count as fewer
+	// The broadcasts of a channel or a series are named together, so they count as fewer
 	// independent samples (Kish's effective sample size).
 	squareSum := 0
-	for _, count := range countsByTag {
+	for _, count := range countsByGroup {
 		squareSum += count * count
 	}
 	return checker.NewNamedShare(result.Name, namedCount, len(trials), float64(len(trials)*len(trials))/float64(squareSum))
