@@ -1,12 +1,23 @@
-# Open: `appoint` just after a restart of all relays voids the whole history
+# `appoint` just after a restart of all relays voided the whole history
 
-Found by an independent test of the directories' fixes, on real processes. 25a6ab51 has it too.
+**Found by** an independent test of the directories' fixes, on real processes. 25a6ab51 has it too.
 
-**How it shows.** All hosts crash under load, the only directory stays down, and the relays restart with reads of 30 ms. `appoint` runs as soon as they answer, and voids every listing although all relays have those tips.
-A desk that was away for 10 s lacked 520 and 480 accepted tips in two runs, with a gap, and the stored tips of feeds that are older than the history stayed pending. Appointing 8 s later lost nothing.
+**Symptom.** All hosts crash under load, the only directory stays down, and the relays restart with reads of 30 ms. `appoint` ran as soon as they answered, and voided every listing although all relays had those tips.
+A desk that was away for 10 s lacked 520 and 480 accepted tips in two runs, with a gap. Appointing 8 s later lost nothing.
 
-**Cause.** A relay restores its head at once, but claims only the positions of its saved progress until it has matched the log's tail with the checkpoints. `signEpoch` takes the rest for positions without a holder.
+**Cause.** A relay claimed only the positions of its saved progress until it had matched the log's tail with the checkpoints, and `signEpoch` took the rest for positions without a holder. Three other reports understated a disk too:
 
-**What is left to try.** A relay reports that it is still restoring, and `appoint` waits for that before it concludes that no holder exists. Nothing has been built.
+- The head, until the last stored checkpoint was read.
+- The held positions, of which a report had only two runs.
+- A directory's index until its database was read, which caused a needless rebuild, and its head, against which it checked a handover.
 
-Expected failure: `TestAppointmentJustAfterARestartOfAllRelaysVoidsNoHistory`.
+**Invariant.** Each position on a relay's disk is in its report, as held or as undecided.
+
+**Fix.** `appoint` waits while a relay is undecided about the first position without a holder, or about a later head. After 15 s it needs only most relays, unless that position is replicated.
+A lying relay can therefore delay an epoch by 15 s. After a real loss it can force the operator to pass `--discard-history`, as a false claim to hold the history always could.
+A directory reports that it is restoring, and checks a handover against its replayed log. Relays of 25a6ab51 cannot report any of this.
+
+**Tests.** `TestHoldingsNeverUnderstateTheDiskAfterARestart`, `TestAppointmentJustAfterARestartOfAllRelaysVoidsNoHistory`, `TestAppointmentAwaitsTheIndexOfADirectoryThatIsStarting`,
+`TestUndecidedRelaysBlockOnlyAnEpochThatCouldVoidAcceptedMessages` and `TestRestartedDirectoryNeverUnderstatesWhatItHasSigned`.
+
+**Cost.** `appoint` takes as much longer as the relays need to read their disks.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -23,8 +22,8 @@ const (
 	// message, so the answers of most of the sample include it.
 	sampleSize   = 128
 	pollInterval = 200 * time.Millisecond
-	// indexHolderTimeout outlasts a holder's restart, because a rebuilt index ends channels.
-	indexHolderTimeout = 15 * time.Second
+	// restartTimeout outlasts the restart of a relay that may be the last holder of a position or of the index.
+	restartTimeout = 15 * time.Second
 	// A handover fails if the chain has advanced too far since the survey, or the directory runs an earlier release.
 	maxHandoverAttemptCount = 3
 )
@@ -103,10 +102,12 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 	if err != nil {
 		return nil, err
 	}
-	for attemptCount := 0; ; attemptCount++ {
+	for attemptCount, deadline := 0, time.Now().Add(restartTimeout); ; attemptCount++ {
 		// The chain may have advanced during the timeouts above, and the epoch voids all after its base.
-		relays := survey.listAnswering(slices.Collect(maps.Keys(survey.errors)))
-		survey.callRelays(ctx, relays, Request{})
+		if err := appointment.collectCompleteReports(ctx, survey, sample, recorded, deadline); err != nil {
+			return nil, err
+		}
+		relays := survey.listAllAnswering()
 		holder, isHandover := survey.findHandoverDirectory()
 		isHandover = isHandover && attemptCount < maxHandoverAttemptCount && !appointment.DiscardsHistory && !appointment.RebuildsIndex
 		epoch, err := appointment.signEpoch(ctx, survey, recorded, directories, isHandover)
@@ -139,9 +140,9 @@ func (survey *Survey) findHandoverDirectory() (member roster.Index, exists bool)
 	return statuses[0].Member, statuses[0].State == StateLive
 }
 
-// CanHandOver reports whether a directory that has signed head last, in the epoch present, may adopt the handover next.
-func CanHandOver(present, next *chain.Epoch, head *chain.Header) bool {
-	return next.Number() > 1 && next.Terms[next.Number()-2].ID == present.ID() && head.ReplicatedEnd <= next.Base.Listed.End
+// CanHandOver reports whether the directory of present, which has declared nothing replicated from replicatedEnd on, may adopt the handover next.
+func CanHandOver(present, next *chain.Epoch, replicatedEnd chain.Position) bool {
+	return next.Number() > 1 && next.Terms[next.Number()-2].ID == present.ID() && replicatedEnd <= next.Base.Listed.End
 }
 
 func (survey *Survey) checkMajority(sample []roster.Index) error {
@@ -231,7 +232,7 @@ func newEpochID(now clock.Network, highest chain.EpochID) chain.EpochID {
 
 // findBase returns the head or, after a conflict, a checkpoint on which all relays that have one agree.
 func (survey *Survey) findBase(ctx context.Context) (chain.Header, error) {
-	base, relays := survey.Head, survey.listAnswering(slices.Collect(maps.Keys(survey.errors)))
+	base, relays := survey.Head, survey.listAllAnswering()
 	for isDisputed := survey.HasConflict; isDisputed; {
 		if base.ReplicatedEnd <= survey.Epoch.Base.Listed.End {
 			return survey.Epoch.Base, nil
@@ -329,8 +330,7 @@ func (survey *Survey) hasIndex(ctx context.Context, base chain.Header, needsMajo
 		later.callRelays(ctx, members, Request{})
 		if slices.ContainsFunc(term.Directories, func(directory chain.Directory) bool {
 			report := later.reports[directory.Member]
-			return report.Key == directory.Key && report.Index.First == base.IndexStart && report.Index.End >= base.Listed.End &&
-				(!needsMajority || !report.IsCutOff)
+			return report.coversIndex(directory, base) && (!needsMajority || !report.IsCutOff)
 		}) {
 			return true
 		}
@@ -358,7 +358,7 @@ func (survey *Survey) waitUntilSigning(ctx context.Context, relays []roster.Inde
 				"because an epoch that spreads late voids the tips accepted meanwhile: %w", epoch.Number(), context.Cause(ctx))
 		case !survey.isIndexUnreachable(ctx, epoch):
 			indexReachableAt = time.Now()
-		case time.Since(indexReachableAt) > indexHolderTimeout:
+		case time.Since(indexReachableAt) > restartTimeout:
 			return errIndexUnreachable
 		}
 		relays = ListMembers(epoch)

@@ -42,6 +42,8 @@ type fakeRelay struct {
 	clockOffset time.Duration
 	// prepareHandover runs before the relay checks a handover. If it is nil, the relay knows no handovers.
 	prepareHandover func()
+	// editReport, if not nil, changes each answer.
+	editReport func(*Report)
 }
 
 func getDirectoryKey(member roster.Index) (ed25519.PrivateKey, chain.DirectoryKey) {
@@ -107,7 +109,7 @@ func (network *fakeNetwork) answerRequest(member roster.Index, request Request) 
 	if request.Handover != nil && relay.prepareHandover != nil {
 		relay.prepareHandover()
 		next, err := chain.ParseEpoch(request.Handover, network.Operator.Public())
-		if err == nil && CanHandOver(relay.epoch, next, &relay.checkpoints[len(relay.checkpoints)-1].Header) {
+		if err == nil && CanHandOver(relay.epoch, next, relay.checkpoints[len(relay.checkpoints)-1].ReplicatedEnd) {
 			request.Epoch = request.Handover
 		}
 	}
@@ -124,6 +126,9 @@ func (network *fakeNetwork) answerRequest(member roster.Index, request Request) 
 		if request.Position == nil || checkpoint.Listed.Contains(*request.Position) {
 			report.Checkpoint = checkpoint.Bytes()
 		}
+	}
+	if relay.editReport != nil {
+		relay.editReport(&report)
 	}
 	return report, nil
 }
@@ -162,11 +167,15 @@ func (network *fakeNetwork) setChains(indexEnd chain.Position, chains ...string)
 func (network *fakeNetwork) publishEpoch(members ...roster.Index) (*chain.Epoch, error) {
 	ctx, cancel := context.WithTimeout(network.t.Context(), time.Minute)
 	defer cancel()
+	return network.newAppointment(members...).Publish(ctx)
+}
+
+func (network *fakeNetwork) newAppointment(members ...roster.Index) Appointment {
 	return Appointment{
 		Roster: network.Roster, Operator: network.Operator, Record: network.record,
 		ChooseMembers:  func([]roster.Index) ([]roster.Index, error) { return members, nil },
 		DescribeMember: func(member roster.Index) string { return fmt.Sprint("member ", member) },
-	}.Publish(ctx)
+	}
 }
 
 func TestEpochStartsFromTheNewestUndisputedCheckpoint(t *testing.T) {
@@ -266,7 +275,7 @@ func TestEpochHasAGapUnlessTheRelaysRuleOutALoss(t *testing.T) {
 			network := startFakeNetwork(t)
 			network.setChains(3, "aaa", "aaa")
 			network.mutex.Lock()
-			if network.relays[1].report.Held[0].End = test.heldEnd; test.isErased {
+			if network.relays[1].report.Held = []chain.Range{{End: test.heldEnd}}; test.isErased {
 				network.relays[0].report = Report{}
 			}
 			for member := range test.restartedCount {

@@ -59,9 +59,10 @@ type Report struct {
 	Time clock.Network `json:"time,omitempty"`
 	// IsCutOff: the relay does not reach most relays.
 	IsCutOff bool `json:"cut_off,omitempty"`
-	// Held has positions whose messages the relay can supply. It has run and been connected since FollowedSince.
-	Held          [2]chain.Range `json:"held,omitzero"`
-	FollowedSince clock.Network  `json:"started_at,omitempty"`
+	// Held and Undecided are those of inbox.Holdings. The relay has run and been connected since FollowedSince.
+	Held          []chain.Range `json:"held,omitempty"`
+	Undecided     chain.Range   `json:"undecided,omitzero"`
+	FollowedSince clock.Network `json:"started_at,omitempty"`
 	// Key is zero if the relay has no directory's database.
 	Key       chain.DirectoryKey `json:"key,omitzero"`
 	IsSigning bool               `json:"signing,omitempty"`
@@ -73,6 +74,8 @@ type Report struct {
 	Failure string `json:"failure,omitempty"`
 	// Index has the listings whose index the relay can give to the directories of the next epoch.
 	Index chain.Range `json:"index,omitzero"`
+	// IsIndexUndecided: Index may understate what the relay's disk has.
+	IsIndexUndecided bool `json:"index_undecided,omitempty"`
 	// Registry is the version that this directory has applied, or nil.
 	Registry *chain.RegistryVersion `json:"registry,omitempty"`
 	// Version is that of the relay's program.

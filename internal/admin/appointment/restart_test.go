@@ -1,27 +1,93 @@
 package appointment
 
 import (
-	"fmt"
+	"context"
 	"testing"
 	"time"
 
-	"treecast/internal/format/clock"
-	"treecast/internal/testutil/knownbug"
+	"treecast/internal/format/chain"
 )
 
-// The only directory is lost. All relays have just started, and claim fewer positions than their disks have.
+// The only directory is lost. All relays have just started, and member 1 reads its disk during its first reports.
 func TestAppointmentJustAfterARestartOfAllRelaysVoidsNoHistory(t *testing.T) {
+	for name, undecided := range map[string]chain.Range{"the log": {First: 1, End: 3}, "the head": {End: chain.MaxPosition}} {
+		t.Run(name, func(t *testing.T) {
+			network := startFakeNetwork(t)
+			network.setChains(3, "", "aaa")
+			network.mutex.Lock()
+			network.relays[0].report, network.relays[1].report.Held = Report{}, []chain.Range{{End: 3}}
+			reportCount := 0
+			network.relays[1].editReport = func(report *Report) {
+				if reportCount++; reportCount < 6 {
+					report.Held, report.Undecided = []chain.Range{{End: 1}}, undecided
+				}
+				if report.Undecided.Contains(3) {
+					report.Checkpoint = nil
+				}
+			}
+			network.mutex.Unlock()
+			epoch, err := network.publishEpoch(1)
+			if checkNoError(t, err); epoch.Base.Listed.End != 2 || epoch.Gap.Until != 0 {
+				t.Errorf("the epoch keeps %d positions, with the gap %+v; expected the 2 replicated ones and no gap", epoch.Base.Listed.End, epoch.Gap)
+			}
+		})
+	}
+}
+
+func TestAppointmentAwaitsTheIndexOfADirectoryThatIsStarting(t *testing.T) {
 	network := startFakeNetwork(t)
 	network.setChains(3, "aaa", "aaa")
 	network.mutex.Lock()
-	network.relays[0].report, network.relays[1].report.Held[0].End = Report{}, 1
-	for member := range network.relays {
-		network.relays[member].report.FollowedSince = clock.Network(time.Now().UnixNano())
+	reportCount := 0
+	network.relays[0].editReport = func(report *Report) {
+		if reportCount++; reportCount < 6 {
+			report.Index, report.IsIndexUndecided = chain.Range{}, true
+		}
 	}
 	network.mutex.Unlock()
-	var violation error
-	if epoch, err := network.publishEpoch(1); err == nil && epoch.Base.Listed.End == 0 {
-		violation = fmt.Errorf("the epoch voids all positions, with the gap %+v", epoch.Gap)
+	epoch, err := network.publishEpoch(1)
+	if checkNoError(t, err); epoch.IndexSource != chain.IndexInherited {
+		t.Errorf("the index source is %d; expected the inherited index", epoch.IndexSource)
 	}
-	knownbug.ExpectFailure(t, "appointment-after-a-restart-voids-history", violation)
+}
+
+func TestUndecidedRelaysBlockOnlyAnEpochThatCouldVoidAcceptedMessages(t *testing.T) {
+	for name, test := range map[string]struct {
+		undecidedCount              int
+		heldEnd                     chain.Position
+		discardsHistory, isComplete bool
+	}{
+		"a minority, and all is held":           {3, 3, false, true},
+		"a minority, and an unreplicated one":   {3, 2, false, true},
+		"one relay, and a replicated position":  {1, 1, false, false},
+		"one relay, and the history is dropped": {1, 1, true, true},
+		"a majority":                            {4, 3, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startFakeNetwork(t)
+			network.setChains(3, "", "aaa")
+			network.mutex.Lock()
+			network.relays[0].report, network.relays[1].report.Held = Report{}, []chain.Range{{End: test.heldEnd}}
+			for member := range test.undecidedCount {
+				network.relays[2+member].report.Undecided.End = chain.MaxPosition
+			}
+			network.mutex.Unlock()
+			caller := Caller{Roster: network.Roster, Signer: NewOfflineSigner(network.Operator)}
+			sample, appointment := caller.SampleRelays(relayCount), network.newAppointment(1)
+			appointment.DiscardsHistory = test.discardsHistory
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			survey, reportCount := caller.SurveyRelays(ctx, sample), 0
+			network.mutex.Lock()
+			network.relays[1].editReport = func(*Report) {
+				if reportCount++; reportCount == 2 {
+					cancel()
+				}
+			}
+			network.mutex.Unlock()
+			if err := appointment.collectCompleteReports(ctx, survey, sample, nil, time.Time{}); (err == nil) != test.isComplete {
+				t.Errorf("after the deadline, the error is %v; expected complete reports: %t", err, test.isComplete)
+			}
+		})
+	}
 }

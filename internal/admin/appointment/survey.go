@@ -173,6 +173,10 @@ func (survey *Survey) listAnswering(relays []roster.Index) []roster.Index {
 	})
 }
 
+func (survey *Survey) listAllAnswering() []roster.Index {
+	return survey.listAnswering(slices.Sorted(maps.Keys(survey.errors)))
+}
+
 // DirectoryStatus describes one directory of Survey.Epoch.
 type DirectoryStatus struct {
 	Member roster.Index `json:"index"`

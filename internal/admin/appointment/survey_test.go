@@ -81,7 +81,7 @@ func TestEpochWithoutAQuorumStartsFromABaseThatHasHolders(t *testing.T) {
 			network.mutex.Lock()
 			for member := range network.relays {
 				relay, headEnd := &network.relays[member], test.otherHeadEnd
-				if relay.checkpoints, relay.report.Index.End, relay.report.Held[0].End = nil, 6, test.heldEnd; member == 0 {
+				if relay.checkpoints, relay.report.Index.End, relay.report.Held = nil, 6, []chain.Range{{End: test.heldEnd}}; member == 0 {
 					headEnd = 6
 				}
 				for range headEnd {

@@ -115,9 +115,12 @@ type Status struct {
 	WasRolledBack bool
 	// Registry is the version after the applied entries, or nil until those of an earlier process are applied again.
 	Registry *chain.RegistryVersion
-	// ComputedHeight and ComputedTime are those of the latest checkpoint that it has computed from its own durable log.
-	ComputedHeight chain.Height
-	ComputedTime   clock.Network
+	// IsRestoring: it has yet to read its database, or to apply the entries of an earlier process again. The other fields may understate that.
+	IsRestoring bool
+	// These describe the latest checkpoint that it has computed from its own durable log.
+	ComputedReplicatedEnd chain.Position
+	ComputedHeight        chain.Height
+	ComputedTime          clock.Network
 	// Problem is why an appointed directory does not sign, or nil.
 	Problem error
 }
@@ -296,6 +299,7 @@ func (directory *Directory) GetStatus() (status Status) {
 	if directory.index != nil {
 		status.Index = directory.index.stored
 	}
+	status.IsRestoring = directory.db == nil && directory.problem == nil && directory.Storage != nil && directory.Storage.GetKey() != nil
 	epoch := directory.Inbox.Chain.Epoch()
 	if epoch == nil || findSigner(epoch.GetTerm().Directories, directory.Inbox.Self) == noSigner {
 		return status
@@ -310,7 +314,8 @@ func (directory *Directory) GetStatus() (status Status) {
 	case g != nil:
 		status.IsSigning, status.IsLeader, status.WasRolledBack = true, g.isLeader(), g.hasLostEntries
 		status.ComputedHeight, status.ComputedTime = g.sequencer.state.header.Height, g.sequencer.state.header.Time
-		if g.epoch == epoch && g.appliedIndex >= g.restoredIndex {
+		status.ComputedReplicatedEnd, status.IsRestoring = g.sequencer.state.header.ReplicatedEnd, g.epoch != epoch || g.appliedIndex < g.restoredIndex
+		if !status.IsRestoring {
 			status.Registry = new(g.sequencer.registry)
 		}
 	}

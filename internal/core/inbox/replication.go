@@ -63,14 +63,20 @@ func (inbox *Inbox) GetSyncedHeight() chain.Height {
 	return state.syncedHeight
 }
 
-// GetHeldRanges returns wire.Status.Held. A node that is not a relay may have removed any message that is replicated.
-func (inbox *Inbox) GetHeldRanges() (held [2]chain.Range) {
+// getKeptRange returns where a position that is done can be served. A node that is not a relay may have removed any message that is replicated.
+func (inbox *Inbox) getKeptRange() chain.Range {
 	head := inbox.Chain.Head()
 	kept := chain.Range{First: head.ReplicatedEnd, End: head.Listed.End}
 	if inbox.isRelay() {
 		kept.First = max(head.Floor, min(inbox.skips.end, kept.First)) // It may have had a budget.
 	}
 	kept.First = max(kept.First, inbox.getFirstRetained()) // It has not always been a relay.
+	return kept
+}
+
+// GetHeldRanges returns wire.Status.Held.
+func (inbox *Inbox) GetHeldRanges() (held [2]chain.Range) {
+	head, kept := inbox.Chain.Head(), inbox.getKeptRange()
 	held[0] = inbox.done.FindRun(kept.First).Intersect(kept)
 	if newest := inbox.done.FindRun(max(kept.First, head.ReplicatedEnd)).Intersect(kept); newest != held[0] {
 		held[1] = newest

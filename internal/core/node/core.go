@@ -7,6 +7,7 @@ import (
 	"treecast/internal/core/counter"
 	"treecast/internal/core/directory"
 	"treecast/internal/core/gossip"
+	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
 	"treecast/internal/core/schedule"
@@ -201,8 +202,8 @@ type ChainStatus struct {
 	IsFresh bool
 	// MissingCount listed messages are neither delivered here nor in a gap.
 	MissingCount uint64
-	// Held is wire.Status.Held, and FollowedSince when this process last connected.
-	Held          [2]chain.Range
+	Holdings     inbox.Holdings
+	// FollowedSince is when this process last connected.
 	FollowedSince clock.Network
 	// PooledCount messages await a verdict, the oldest since OldestPooledAge.
 	PooledCount     int

@@ -45,7 +45,8 @@ func (driver *driver) passEpoch(epoch *chain.Epoch) {
 func (driver *driver) passHandover(epoch *chain.Epoch) {
 	driver.runEvent(func(now clock.Local) {
 		status := driver.core.GetStatus(now)
-		if head := status.Chain.HeadCheckpoint; status.Directory.IsSigning && head != nil && appointment.CanHandOver(status.Chain.Epoch, epoch, &head.Header) {
+		// The node's head can be older than what it has signed before a restart.
+		if signer := status.Directory; signer.IsSigning && !signer.IsRestoring && appointment.CanHandOver(status.Chain.Epoch, epoch, signer.ComputedReplicatedEnd) {
 			driver.core.HandleEpoch(now, epoch)
 		}
 	})
@@ -79,7 +80,8 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 	}
 	_, status := daemon.driver.getRosterAndStatus()
 	report = appointment.Report{
-		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict, Held: status.Chain.Held, FollowedSince: status.Chain.FollowedSince,
+		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict, FollowedSince: status.Chain.FollowedSince,
+		Held: status.Chain.Holdings.Held, Undecided: status.Chain.Holdings.Undecided, IsIndexUndecided: status.Directory.IsRestoring,
 		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index, Registry: status.Directory.Registry,
 		IsCutOff: !status.HasMajority, Time: status.Time.Network,
 		ComputedHeight: status.Directory.ComputedHeight, ComputedTime: status.Directory.ComputedTime,

@@ -1,0 +1,68 @@
+package appointment
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/wait"
+)
+
+// An epoch voids what no report shows, and a relay that has just started has not read all of its disk yet. So an epoch
+// needs complete reports: from most relays for its base, and from all that answer before it voids a replicated position.
+
+// collectCompleteReports calls the answering relays until their reports suffice. Up to deadline, it waits for every single one.
+func (appointment Appointment) collectCompleteReports(ctx context.Context, survey *Survey, sample []roster.Index, recorded *chain.Epoch, deadline time.Time) error {
+	for {
+		survey.callRelays(ctx, survey.listAllAnswering(), Request{})
+		if err := survey.checkMajority(sample); err != nil {
+			return err
+		}
+		// Only a relay that may have a later head is undecided about the position after the head.
+		position := survey.Head.Listed.End
+		if _, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded)); lacksQuorum && !appointment.DiscardsHistory {
+			position = min(position, survey.findHeldEnd(survey.Head))
+		}
+		undecided := slices.DeleteFunc(survey.listAllAnswering(), func(relay roster.Index) bool { return !survey.reports[relay].Undecided.Contains(position) })
+		decided := slices.DeleteFunc(survey.listAnswering(sample), func(relay roster.Index) bool { return slices.Contains(undecided, relay) })
+		isOverdue := time.Now().After(deadline)
+		isComplete := len(undecided) == 0 || isOverdue && 2*len(decided) > len(sample) && position >= survey.Head.ReplicatedEnd
+		if isComplete && (isOverdue || !appointment.awaitsIndex(survey)) {
+			return nil
+		}
+		if wait.Sleep(ctx, pollInterval) == nil {
+			continue
+		}
+		if isComplete {
+			return fmt.Errorf("no directory has shown its index yet, so nothing is signed: %w", context.Cause(ctx))
+		}
+		return fmt.Errorf("%d relays, such as %s, still read their disks for position %d, so nothing is signed; repeat the command: %w",
+			len(undecided), appointment.DescribeMember(undecided[0]), position, context.Cause(ctx))
+	}
+}
+
+// awaitsIndex reports whether the index would be rebuilt although a directory that is starting may have it.
+func (appointment Appointment) awaitsIndex(survey *Survey) (isUndecided bool) {
+	if appointment.DiscardsHistory || appointment.RebuildsIndex {
+		return false
+	}
+	for _, term := range survey.Epoch.ListTermsFrom(survey.Head.Epoch) {
+		for _, directory := range term.Directories {
+			report := survey.reports[directory.Member]
+			if report.coversIndex(directory, survey.Head) {
+				return false
+			}
+			isUndecided = isUndecided || report.IsIndexUndecided && survey.errors[directory.Member] == nil
+		}
+	}
+	return isUndecided
+}
+
+// coversIndex reports whether the report is that of directory, and shows the index of base.
+func (report Report) coversIndex(directory chain.Directory, base chain.Header) bool {
+	return report.Key == directory.Key && report.Index.First == base.IndexStart && report.Index.End >= base.Listed.End
+}
