@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 )
 
@@ -9,31 +10,43 @@ const minHistoryRate = 10e6 / 8
 
 // checkLateCatchUp gives a peer that does not count for a broadcast, or has lost it, DeliveryDeadline from its return, or from
 // the network's return below the fault bound. For what was accepted before that, it also gets the time to download its backlog.
+// A peer with a download budget has the drain limit in place of DeliveryDeadline.
 func (checker *Checker) checkLateCatchUp(report *Report, excesses excesses) {
 	accepted, late := checker.listAccepted(), make([]finding, len(checker.recorders))
+	var disturbances []interval
+	if len(checker.losses) > 0 {
+		disturbances = checker.listDisturbances()
+	}
 	forEachInParallel(len(late), func() func(int) {
 		return func(peer int) {
-			recorder := &checker.recorders[peer]
+			recorder, limit := &checker.recorders[peer], DeliveryDeadline
 			if recorder.hasBudget {
-				return
+				limit = max(limit, checker.plan.DrainLimit.Duration())
 			}
 			backlogTimes := map[time.Duration]time.Duration{}
 			checkDelivery := func(number int, at time.Duration) {
 				record := &checker.broadcasts[number]
-				if record.outcome != outcomeAccepted || at <= record.acceptedAt+DeliveryDeadline {
+				if record.outcome != outcomeAccepted || at <= record.acceptedAt+limit {
 					return
 				}
 				deadline := excesses.extendDeadline(record)
 				if recorder.isPresentThroughout(interval{record.getDeadlineSpan().from, deadline}) && !recorder.hasResetLog(interval{record.acceptedAt, at}) {
-					return // checkDeadlines judges it.
+					return // checkDeadlines or checkSkips judges it.
 				}
-				if recoveredAt := recorder.findRecovery(excesses, at); recoveredAt > record.acceptedAt {
+				recoveredAt := recorder.findRecovery(excesses, at)
+				if checker.hasLateHolders(number, at) {
+					if recorder.hasGapFor(record) {
+						return // The network has given it up, so a survivor's copy is listed like a new broadcast.
+					}
+					recoveredAt = max(recoveredAt, findLatestEnd(disturbances, at))
+				}
+				if recoveredAt > record.acceptedAt {
 					if _, isKnown := backlogTimes[recoveredAt]; !isKnown {
 						backlogTimes[recoveredAt] = checker.computeBacklogTime(recorder, accepted, recoveredAt)
 					}
-					deadline = max(deadline, recoveredAt+DeliveryDeadline+backlogTimes[recoveredAt])
+					deadline = max(deadline, recoveredAt+limit+backlogTimes[recoveredAt])
 				}
-				if at > deadline && !checker.hasLateHolders(number, at) {
+				if at > deadline {
 					late[peer].add(1, "peer %d delivered broadcast %d at %.1f s, with a deadline of %.1f s", peer, number, at.Seconds(), deadline.Seconds())
 				}
 			}
@@ -70,4 +83,14 @@ func (checker *Checker) computeBacklogTime(recorder *Recorder, accepted []int, r
 // Its last holders may then have been absent, and the chain may have needed a new epoch.
 func (checker *Checker) hasLateHolders(number int, at time.Duration) bool {
 	return checker.losses.overlap(interval{checker.broadcasts[number].submittedAt, at})
+}
+
+// listDisturbances returns what can delay the recovery from a loss of logs: that loss, the absence of any holder, and an outage of the directories.
+func (checker *Checker) listDisturbances() []interval {
+	disturbances := slices.Concat[[]interval](checker.losses, checker.findDirectoryOutages())
+	for peer := range checker.recorders {
+		// A peer that never returns delays nothing.
+		disturbances = append(disturbances, slices.DeleteFunc(slices.Clone(checker.recorders[peer].absences), func(absence interval) bool { return absence.until == forever })...)
+	}
+	return disturbances
 }

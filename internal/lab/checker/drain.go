@@ -63,12 +63,15 @@ func (checker *Checker) findAnswerDeadline(number int, excesses excesses) time.D
 }
 
 // findRecovery returns the last moment up to until at which the peer was absent or the network beyond the bound.
-func (recorder *Recorder) findRecovery(excesses excesses, until time.Duration) (at time.Duration) {
-	for _, obstacles := range [...][]interval{recorder.absences, excesses} {
-		for _, obstacle := range obstacles {
-			if obstacle.from < until {
-				at = max(at, min(obstacle.until, until))
-			}
+func (recorder *Recorder) findRecovery(excesses excesses, until time.Duration) time.Duration {
+	return max(findLatestEnd(recorder.absences, until), findLatestEnd(excesses, until))
+}
+
+// findLatestEnd returns the last moment up to until that lies in one of obstacles, or 0.
+func findLatestEnd(obstacles []interval, until time.Duration) (at time.Duration) {
+	for _, obstacle := range obstacles {
+		if obstacle.from < until {
+			at = max(at, min(obstacle.until, until))
 		}
 	}
 	return at

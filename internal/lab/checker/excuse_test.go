@@ -23,6 +23,26 @@ func (f *fixture) setHistory(duration time.Duration) {
 	f.plan.RequiresRecovery, f.plan.Parameters.HistoryS = true, uint32(duration/second)
 }
 
+// refillAfterLoss erases 600 logs at 35 s. Peer 0 delivers their broadcast again at refilledAt, and the others at once.
+func (f *fixture) refillAfterLoss(refilledAt time.Duration) {
+	f.accept(0)
+	f.deliverToAll(0)
+	f.eraseLogs(600, 35*second)
+	f.deliver(1, 600, 36*second, 0)
+	f.deliver(0, 1, refilledAt, 0)
+}
+
+func TestDiscardedHistoryIsALossOnlyAfterMostDisksAreLost(t *testing.T) {
+	for erasedCount, expected := range map[int]bool{300: false, 500: true} {
+		f := newFixture(t)
+		f.eraseLogs(erasedCount, 10*second)
+		f.RecordEpoch(80*second, &chain.Epoch{Base: chain.Header{Time: 1, FloorTime: 2}})
+		if actual := f.findLosses(nil).overlap(interval{80 * second, 81 * second}); actual != expected {
+			t.Errorf("after %d of %d disks were erased, the epoch counts as a loss: %t", erasedCount, testPeerCount, actual)
+		}
+	}
+}
+
 func TestExcusesCoverOnlyTheirOwnCase(t *testing.T) {
 	checkRecords(t, []recordCase{
 		{"rolling restart", "P1 deliveries to a peer", func(f *fixture) {
@@ -46,6 +66,19 @@ func TestExcusesCoverOnlyTheirOwnCase(t *testing.T) {
 			f.deliverToAll(0)
 			f.eraseLogs(1, 50*second)
 			f.deliver(0, 1, 81*second, 0)
+		}},
+		{"slow refill after a loss of most logs", "P1 deliveries to a peer", func(f *fixture) { f.refillAfterLoss(99 * second) }},
+		{"refill within 30 s of a loss of most logs", "", func(f *fixture) { f.refillAfterLoss(60 * second) }},
+		{"slow catch-up with a download budget", "P1 deliveries to a peer", func(f *fixture) {
+			f.plan.DrainLimit = scenario.Seconds(60)
+			f.missAt(AbsenceDown).hasBudget = true
+			f.deliver(999, testPeerCount, 81*second, 0)
+		}},
+		{"gap before a loss of logs", "P1 gaps although", func(f *fixture) {
+			f.plan.RequiresRecovery = true
+			f.recorders[999].RecordTimeGap(second, 20*second)
+			f.recorders[999].RecordGapInterval(20*second, 1, 2)
+			f.eraseLogs(600, 50*second)
 		}},
 		{"skip within a channel that continued after a retention gap", "P3 deliveries that skip", func(f *fixture) {
 			f.recorders[0].RecordRetentionGap(5 * second)

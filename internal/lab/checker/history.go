@@ -99,7 +99,8 @@ type losses []interval
 func (found losses) overlap(span interval) bool { return slices.ContainsFunc(found, span.overlaps) }
 
 // findLosses returns when the adversarial peers, and those that had not yet refilled an empty or old disk, reached the fault
-// bound. A refill needs DeliveryDeadline below that bound. A permitted fork and an epoch that discards the history are losses too.
+// bound. A refill needs DeliveryDeadline below that bound. A permitted fork is a loss too, and so is
+// an epoch that discards the history, if half of the relays have lost their disks since the previous such epoch or are adversarial.
 func (checker *Checker) findLosses(excesses excesses) (found losses) {
 	unfilled := make([][]interval, len(checker.recorders))
 	var resets []time.Duration
@@ -129,12 +130,28 @@ func (checker *Checker) findLosses(excesses excesses) (found losses) {
 	for _, fork := range checker.chain.forks {
 		found = append(found, interval{fork.at, checker.chain.findEpochEnd(fork.Epoch)})
 	}
+	discardedAt := -forever
 	for _, epoch := range checker.chain.epochs {
-		if epoch.discardsHistory() {
-			found = append(found, interval{epoch.at, epoch.at + DeliveryDeadline})
+		if epoch.discardsHistory() && checker.hasLostHalfOfRelays(interval{discardedAt, epoch.at}) {
+			found, discardedAt = append(found, interval{epoch.at, epoch.at + DeliveryDeadline}), epoch.at
 		}
 	}
 	return found
+}
+
+// hasLostHalfOfRelays reports whether half of the relays are adversarial, or restarted with an empty or old disk during span.
+func (checker *Checker) hasLostHalfOfRelays(span interval) bool {
+	margin := 0
+	for peer, planned := range checker.plan.Peers {
+		switch {
+		case !planned.IsRelay():
+		case planned.IsAdversary || checker.recorders[peer].hasResetLog(span):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin >= 0
 }
 
 // findQuietEnd returns when the peer has first been present for duration after from, with the network below the fault bound, or forever.

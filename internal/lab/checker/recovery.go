@@ -78,9 +78,12 @@ func (checker *Checker) checkGaps(report *Report, excesses excesses, historyEnds
 		run := interval{0, end}
 		couldFallBehind := recorder.hasBudget || len(recorder.logResets) > 0 || !recorder.isPresentThroughout(run) ||
 			slices.ContainsFunc(excesses, run.overlaps) || checker.plan.Retention.MaxSizeMiB > 0 || checker.getLeastHistory() < DeliveryDeadline
-		if len(checker.losses) == 0 && (!hasHistoryEnded || !couldFallBehind) {
-			causeless.add(recorder.gapCount, "peer %d", peer)
-			continue
+		if !hasHistoryEnded || !couldFallBehind {
+			if len(checker.losses) == 0 {
+				causeless.add(recorder.gapCount, "peer %d", peer)
+				continue
+			}
+			causeless.add(checker.countGapsBeforeLosses(recorder), "peer %d", peer)
 		}
 		for _, number := range accepted {
 			record := &checker.broadcasts[number]
@@ -98,4 +101,14 @@ func (checker *Checker) checkGaps(report *Report, excesses excesses, historyEnds
 	}
 	report.addViolation("P1", "gaps although retention removed nothing", causeless)
 	report.addViolation("P1", "broadcasts in a gap of a peer that had 30 s to fetch them within the history", needless)
+}
+
+// countGapsBeforeLosses counts the time gaps that the peer has recorded after the warm-up, and before any loss could explain them.
+func (checker *Checker) countGapsBeforeLosses(recorder *Recorder) (count int) {
+	for _, claim := range recorder.floorClaims {
+		if claim.floor == 0 && claim.at > 0 && !checker.losses.overlap(interval{-forever, claim.at + 1}) {
+			count++
+		}
+	}
+	return count
 }
