@@ -32,7 +32,7 @@ type Builder struct {
 	DocumentCount     int
 	postings, scratch []uint32
 	pages, fences     []byte
-	// recent is a direct-mapped cache of the complements of postings. It drops most duplicates before the sort.
+	// recent is a direct-mapped cache of the complements of postings, in which 0 is also an empty slot. It drops most duplicates before the sort.
 	recent [1 << 13]uint32
 }
 
@@ -53,7 +53,7 @@ func (builder *Builder) AddDocument(keys []Key) {
 	postings := slices.Grow(builder.postings, max(len(keys), fullPostingCount+spareCount-count))[:count+len(keys)]
 	for _, key := range keys {
 		posting, slot := uint32(key)<<documentBits|uint32(builder.DocumentCount), &builder.recent[uint32(key)*0x9e3779b1>>19]
-		if postings[count] = posting; *slot != ^posting {
+		if postings[count] = posting; *slot != ^posting || *slot == 0 {
 			count++
 		}
 		*slot = ^posting

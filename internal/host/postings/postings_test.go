@@ -58,3 +58,18 @@ func FuzzPage(f *testing.F) {
 		}
 	})
 }
+
+func TestHighestPostingIsKept(t *testing.T) {
+	const highestKey = 1<<KeyBits - 1
+	var builder Builder
+	for range MaxDocumentCount - 1 {
+		builder.AddDocument([]Key{highestKey - 1})
+	}
+	builder.AddDocument([]Key{highestKey})
+	block, pageCount := builder.EncodeBlock(0)
+	var reader Reader
+	reader.OpenBlock(bytes.NewReader(block), 0, 0, pageCount)
+	if selected := reader.SelectDocuments(NewFullSet(MaxDocumentCount), KeyRange{highestKey, highestKey}); !selected.HasDocument(MaxDocumentCount - 1) {
+		t.Errorf("the last document lacks the highest key, with error %v", reader.Err)
+	}
+}
