@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -153,8 +154,8 @@ func (client *Client) Submit(ctx context.Context, submission Submission, timeout
 	if err != nil {
 		return Receipt{}, err
 	}
-	// With GetBody, net/http repeats a request that has an Idempotency-Key, and hides the first outcome.
-	request.GetBody = nil
+	// With GetBody or http.NoBody, net/http repeats a request that has an Idempotency-Key, and hides the first outcome.
+	request.Body, request.GetBody = io.NopCloser(bytes.NewReader(submission.Payload)), nil
 	request.Header.Set("Content-Type", "application/octet-stream")
 	if submission.IdempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", submission.IdempotencyKey)

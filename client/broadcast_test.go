@@ -99,3 +99,13 @@ func TestFailedConnectionMeansNotStored(t *testing.T) {
 		t.Errorf("Broadcast returned %v; expected only the connection error", err)
 	}
 }
+
+func TestEmptySubmissionIsNotRepeatedByTheTransport(t *testing.T) {
+	client := newScriptedClient(t, []scriptedResponse{disconnection, busyResponse})
+	if _, err := client.GetStatus(t.Context()); err != nil { // net/http repeats only on a reused connection.
+		t.Fatal(err)
+	}
+	if _, err := client.Submit(t.Context(), Submission{Kind: KindRetraction, IdempotencyKey: "key"}, 0); !errors.Is(err, ErrOutcomeUnknown) {
+		t.Errorf("the error is %v; expected an unknown outcome", err)
+	}
+}
