@@ -8,8 +8,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"treecast/client"
+	"treecast/internal/host/store"
+	"treecast/internal/host/wait"
 )
 
 // GapReset is the kind of the gap that reports a lost or rolled-back log. The node's whole log follows it.
@@ -41,17 +44,22 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		forwarder.Logger.Warn("the file of author keys is missing or damaged, so every amendment without a stored tip is posted", "path", authors.path)
 	}
 	if file.isNew && forwarder.StartsAtEnd {
-		status, err := forwarder.Node.WaitForStatus(ctx)
+		endCursor, err := forwarder.waitForEndCursor(ctx)
 		if err != nil {
 			return err
 		}
-		if err := file.storeCursor(status.EndCursor); err != nil {
+		if err := file.storeCursor(endCursor); err != nil {
 			return err
 		}
 	}
 	forwardEntry := func(entry client.Entry, nextCursor string) error {
 		if entry.IsUnmatched && !authors.mayContainKey(entry.AuthorKey) {
 			return file.storeCursor(nextCursor)
+		}
+		if !authors.mayContainKey(entry.AuthorKey) {
+			if err := forwarder.postEarlierAmendment(ctx, entry, forwarder.Logger.With("cursor", nextCursor)); err != nil {
+				return err
+			}
 		}
 		if err := authors.addKey(entry.AuthorKey); err != nil {
 			return err
@@ -74,6 +82,44 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 			return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, err)
 		}
 		if err := forwardEntry(client.Entry{Cursor: file.cursor, Gap: &client.Gap{Kind: GapReset}}, ""); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForEndCursor waits for a node that has no log yet, because it waits for its key.
+func (forwarder Forwarder) waitForEndCursor(ctx context.Context) (string, error) {
+	for {
+		status, err := forwarder.Node.WaitForStatus(ctx)
+		if err != nil || status.EndCursor != "" {
+			return status.EndCursor, err
+		}
+		if err := wait.Sleep(ctx, minRetryDelay); err != nil {
+			return "", err
+		}
+	}
+}
+
+// postEarlierAmendment posts the amendment of tip if that has passed unmatched, before the tip was known. The tip's own post
+// is not enough, because a webhook that has had the tip from another desk discards it by its idempotency key.
+func (forwarder Forwarder) postEarlierAmendment(ctx context.Context, tip client.Entry, logger *slog.Logger) error {
+	if filter := forwarder.Filter; tip.Kind != "" || tip.Amendment == nil || tip.Amendment.ID == "" || filter.Match == "" && filter.Watch == "" {
+		return nil
+	}
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		amendment, err := forwarder.Node.GetMessage(attemptCtx, tip.Amendment.ID)
+		cancel()
+		switch code := client.GetErrorCode(err); {
+		case err == nil && store.CompareCursors(amendment.Cursor, tip.Cursor) < 0:
+			return forwarder.Webhook.postUntilAccepted(ctx, amendment, logger)
+		case err == nil, code == client.CodeNotFound:
+			return nil
+		case code == client.CodeUnauthorized:
+			return err
+		}
+		logger.Warn("the amendment of a tip cannot be read", "error", err)
+		if err := wait.Sleep(ctx, time.Second); err != nil {
 			return err
 		}
 	}
