@@ -27,7 +27,8 @@ const (
 	requestSize = 5120
 	// A response's plaintext is padded to a multiple of responseBlockSize.
 	responseBlockSize = 2048
-	maxResponseSize   = 8 << 20
+	// maxResponseSize holds the longest list of pins, which has no pages.
+	maxResponseSize = 12 << 20
 )
 
 // ErrWrongKey means that a request was not encrypted under the expected token, or was altered.

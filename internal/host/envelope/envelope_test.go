@@ -77,3 +77,15 @@ func TestReadIsNotReplayedAfterARestart(t *testing.T) {
 		t.Errorf("the search is admitted: %t; its replay: %t", isAdmitted, isReplayed)
 	}
 }
+
+func TestResponseHoldsAFullListOfPins(t *testing.T) {
+	// A pin has a payload and an amendment of 3,840 bytes each in base64, and its other fields.
+	const pinCount, pinSize = 1000, 2*5120 + 700
+	exchange, err := openPlaintext("{}", "token")
+	if err == nil {
+		_, err = exchange.Write(make([]byte, pinCount*pinSize))
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
