@@ -147,6 +147,12 @@ func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, s
 	if submissionErr != nil && file.isNew && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
 		_ = os.Remove(file.path) // The next command reports a file that remains.
 	}
+	// The node may have stored the broadcast, and another desk must not give its numbers to the next one.
+	if errors.Is(submissionErr, client.ErrOutcomeUnknown) && file.linkedCount > 0 && kind != "" && kind != client.KindQuestion {
+		if receipt.LinkedCount = file.linkedCount + 1; kind != client.KindAnswer {
+			receipt.Revision = file.lastRevision + 1
+		}
+	}
 	if receipt.LinkedCount <= file.linkedCount && receipt.Revision <= file.lastRevision {
 		return
 	}

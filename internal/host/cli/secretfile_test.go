@@ -50,3 +50,19 @@ func TestTokenVariableMayHaveAByteOrderMark(t *testing.T) {
 		t.Errorf("an invisible character gave the error %v", err)
 	}
 }
+
+func TestAmendmentWithAnUnknownOutcomeSpendsItsRevision(t *testing.T) {
+	file, err := createSecretFile(filepath.Join(t.TempDir(), "secret"), "linked_count 2\nlast_revision 1\n", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, outcome := range []error{&client.Error{Code: client.CodeBusy}, client.ErrOutcomeUnknown} {
+		if file, err = readSecretFile(file.path); err != nil {
+			t.Fatal(err)
+		}
+		file.recordOutcome(client.KindCorrection, client.Receipt{}, outcome)
+	}
+	if file, err = readSecretFile(file.path); err != nil || file.lastRevision != 2 || file.linkedCount != 3 {
+		t.Errorf("the file has the revision %d and the count %d, with error %v; expected 2 and 3", file.lastRevision, file.linkedCount, err)
+	}
+}
