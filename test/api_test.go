@@ -41,7 +41,7 @@ func runCurlExamples(ctx context.Context, t *testing.T, node devnet.Node) {
 	}
 	page, err := os.ReadFile("../docs/api.md")
 	checkNoError(t, err)
-	definition := regexp.MustCompile(`(?m)^call\(\) .*\n`).FindString(string(page))
+	definition := regexp.MustCompile(`(?m)^PIN=.*\ncall\(\) .*\n`).FindString(string(page))
 	examples := regexp.MustCompile(`(?m)^(.+)\n# prints (.+)$`).FindAllStringSubmatch(string(page), -1)
 	if expectedCount := strings.Count(string(page), `"$URL/`); len(examples) != expectedCount || expectedCount == 0 {
 		t.Fatalf("%d of %d examples state their output", len(examples), expectedCount)
@@ -50,9 +50,10 @@ func runCurlExamples(ctx context.Context, t *testing.T, node devnet.Node) {
 		t.Errorf("the proxy received %s %s", request.Method, request.URL)
 	}))
 	defer proxy.Close()
+	url := "https://" + node.Config.APIAddress.String()
 	checkOutput := func(commandLine, expected string) {
 		command := exec.CommandContext(ctx, "bash", "-c", definition+commandLine)
-		command.Env = append(os.Environ(), "URL="+node.Config.APIURL(), "TOKEN="+node.Config.APIToken,
+		command.Env = append(os.Environ(), "URL="+url, "TOKEN="+node.Config.APIToken, "TREECAST_CONFIG="+node.ConfigFile,
 			"http_proxy="+proxy.URL, "no_proxy=", "NO_PROXY=")
 		if output, err := command.CombinedOutput(); !strings.Contains(string(output), expected) {
 			t.Errorf("%s printed %q with error %v; expected %s", commandLine, output, err, expected)
@@ -66,6 +67,14 @@ func runCurlExamples(ctx context.Context, t *testing.T, node devnet.Node) {
 	checkOutput(`echo text | call -F 'tip=@-;filename=from-alice.txt' "$URL/v1/broadcasts"`, "multipart form")
 	checkOutput(`call --retry 2 --data-binary once "$URL/v1/broadcasts?channel=retry&timeout=0s"`, `"state":"pending"`)
 	checkOutput(`call --data-binary next "$URL/v1/broadcasts?channel=retry&timeout=0s"`, `"sequence":2,`)
+
+	impostor := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		t.Errorf("another listener received %s %s", request.Method, request.URL)
+	}))
+	defer impostor.Close()
+	url = impostor.URL
+	checkOutput(`call --data-binary tip "$URL/v1/broadcasts"; echo "exit $?"`, "exit 90")
+	checkOutput(`PIN=; call --data-binary tip "$URL/v1/broadcasts"`, "PIN")
 }
 
 // runGoExample builds the program in docs/api.md as another module, with the commands that follow it.

@@ -22,3 +22,6 @@ the impostor. A local user can test guesses of a weak token offline; `join` draw
 needs `api_token` itself, not a session token.
 
 **Later.** [Pinned TLS](../client-channel.md) replaced the proof and its tests.
+
+The manual's curl examples still used plain HTTP, because the pin needed HKDF by hand. `treecast token tls-pin` now prints it, and the examples pin the key. `TestAPIDocumentation` runs them against another listener, which gets no request.
+A client that chooses plain HTTP is beyond any fix: it sends its token before a server has said anything, and the node is not running.

@@ -3,6 +3,9 @@ package apitls
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
 	"encoding/hex"
 	"strings"
 )
@@ -30,4 +33,11 @@ func getPinnedKey(token string) ed25519.PublicKey {
 		return key
 	}
 	return derivePublicKey(token)
+}
+
+// FormatPin returns the digest of the key of the node that token is for, as curl's --pinnedpubkey takes it.
+func FormatPin(token string) string {
+	encoded, _ := x509.MarshalPKIXPublicKey(getPinnedKey(token)) // An Ed25519 key cannot fail.
+	digest := sha256.Sum256(encoded)
+	return "sha256//" + base64.StdEncoding.EncodeToString(digest[:])
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/apitls"
 )
 
 type tokenCommand struct {
@@ -16,6 +17,7 @@ type tokenCommand struct {
 	List          tokenListCommand          `cmd:"" help:"List the tokens' names and scopes."`
 	Revoke        tokenRevokeCommand        `cmd:"" help:"End a token, with its open streams and web sessions."`
 	CloseChannels tokenCloseChannelsCommand `cmd:"" help:"Close the channels of all named tokens, revoked or not, and erase their keys."`
+	TLSPin        tokenTLSPinCommand        `cmd:"" name:"tls-pin" help:"Print the digest of the node's TLS key, with which curl and other HTTP clients can refuse any other listener."`
 }
 
 type tokenCreateCommand struct {
@@ -74,4 +76,14 @@ func (command *tokenCloseChannelsCommand) Run() error {
 	return command.callNode(func(ctx context.Context, nodeClient *client.Client) error {
 		return printOnSuccess(nodeClient.CloseTokenChannels(ctx), "closed")
 	})
+}
+
+type tokenTLSPinCommand struct{ ConfigFlag }
+
+func (command *tokenTLSPinCommand) Run() error {
+	settings, err := command.loadClientSettings()
+	if err == nil {
+		_, err = fmt.Println(apitls.FormatPin(settings.APIToken))
+	}
+	return err
 }
