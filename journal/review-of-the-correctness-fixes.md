@@ -28,8 +28,8 @@ No test was weakened. The test of a download budget below the minimum now expect
 | The schedule of framing had a drain limit of 90 s | Weaker. It has 1,200 s again |
 | Invariant 7 excused a tip behind a channel gap that a new epoch lists again | Too broad. It now needs a fork, under which that invariant used to be off. In `reordering-after-a-rollback-of-all`, one such tip had been accepted |
 | A test of the outbox replaced the two schedules of an early acceptance | It covers less. Both are kept schedules again |
-| `findLosses` counts every discarded history and permitted fork, and a loss ends the check of gaps without a cause | **Weaker by reading, and not repaired** |
-| `checkLateCatchUp` has no limit after a loss, or for a desk with a budget | **Weaker by reading, and not repaired.** The old rules of this row and the last fired in none of 116 kept schedules |
+| `findLosses` counts every discarded history and permitted fork, and a loss ends the check of gaps without a cause | Weaker. A discarded history now needs the lost disks of half of the relays, and a gap before the first loss needs its own cause |
+| `checkLateCatchUp` has no limit after a loss, or for a desk with a budget | Weaker. After a loss, the 30 s now count from the last absence or epoch, unless the peer has a gap for the tip. A desk with a budget has the drain limit, as before |
 | Invariant 9 permits more than two repeats, with a doubling delay | Weaker on purpose. Its cost to anonymity is not measured |
 | The later marks of `postpone` | As strong: the control names 26.2%, against 25.5% before |
 | Three pooled seeds of `signed-hour` | As strict: each passes alone |
@@ -37,11 +37,11 @@ No test was weakened. The test of a download budget below the minimum now expect
 
 ## The directories, the conversations and the queries
 
-The directories' tests are as strict as before. Three of the others are not, by reading, and have not been repaired:
+The directories' tests are as strict as before. Three of the others were not, by reading:
 
-- The test of a flood of corrections looks up one marker instead of running the real count.
-- The sample of `TestKeysChangeOnlyWithKeyVersion` does not exercise the new folding.
-- The replacement of `TestOwnerIsErasedWithItsReceipt` does not check the owner's erasure.
+- The test of a flood of corrections looked up one marker instead of running the real count. It now runs a draft's count.
+- The sample of `TestKeysChangeOnlyWithKeyVersion` did not exercise the new folding, and now does.
+- The replacement of `TestOwnerIsErasedWithItsReceipt` does not check the owner's erasure. The owner is now a field of the receipt, so the outbox's tests of erasure cover it.
 
 ## Not reviewed yet
 

@@ -9,6 +9,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
 )
@@ -108,12 +109,8 @@ func TestFloodAndDamagedTableLoseNoRetractionOrCharge(t *testing.T) {
 	retraction := f.deliverRequest(Request{Kind: client.KindRetraction, Secret: &secret})
 	f.indexFlood(20_000)
 	for range 2 {
-		if count, _ := f.countLogged(t.Context(), func(isUsed markerTest) int {
-			if isUsed(deriveBudgetKey(channel.Key).deriveMarker(1, 1)) {
-				return 1
-			}
-			return 0
-		}); count != 1 {
+		draft, err := f.NewDraft(t.Context(), Request{Kind: client.KindCorrection, Secret: &secret}, new(outbox.Submission))
+		if checkNoError(t, err); draft.loggedCount != f.getChannelPart()+1 {
 			t.Error("the channel's reserve is not charged for the retraction")
 		}
 		f.checkAmendment(tip, retraction, client.StatusRetracted)
