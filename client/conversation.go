@@ -106,6 +106,8 @@ type ReplyList struct {
 	HasMore    bool    `json:"has_more,omitempty"`
 	// MissingUntil, unless it is zero: the log has a gap that is not older than the secret's tip, and may lack replies from before this time.
 	MissingUntil time.Time `json:"missing_until,omitzero"`
+	// IsTipUnknown: the node has no tip with the secret, so that is mistyped, that of a question, or that of a tip that the node lacks.
+	IsTipUnknown bool `json:"is_tip_unknown,omitzero"`
 }
 
 // ListReplies returns all stored questions and answers for secret that follow the cursor after. The node tells no
@@ -123,7 +125,7 @@ func (client *Client) ListReplies(ctx context.Context, secret Secret, after stri
 			return list, err
 		}
 		list.Replies, list.NextCursor, list.HasMore = append(list.Replies, page.Replies...), page.NextCursor, page.HasMore
-		if page.MissingUntil.After(list.MissingUntil) {
+		if list.IsTipUnknown = page.IsTipUnknown; page.MissingUntil.After(list.MissingUntil) {
 			list.MissingUntil = page.MissingUntil
 		}
 	}

@@ -103,8 +103,6 @@ From reading, unless a run is named:
 - `listHiddenPayloads` may skip large replicas, and so inflate a retention gap.
 - Disk reads for offers of old tips, and the transport's verification of unrequested bodies, have no bound.
 - After an outage of 60 hours, an expired tip stayed pooled for 55 s before it was accepted, in one simulation.
-- Two desks that feed one webhook with a query can lose a retraction that precedes its tip.
-- An envelope holds 8 MiB, which about 780 pins of large corrected tips exceed. The page then repeats its request for good.
 - A repeated post has the same `Idempotency-Key` but can have another body, and `forward --match ''` posts every tip.
 - Plain `inbox` has one file per address, so a tab of a read-only token gets the latest command's rights at a reload.
 - The operator's `ready` gauge depends on `checking_channels`.

@@ -83,9 +83,12 @@ func TestInboxChecksTheSecretBeforeARetraction(t *testing.T) {
 	f.activateControl("#use-secret")
 	for _, test := range [][2]string{
 		{first + second, "several secrets"}, {second + checksum, "mistyped"}, {first + " tip_status retracted", "retracted already"},
-		{first + checksum, "no tip with this secret"}, {first, "Not sent. The tip is retracted already"},
+		{second, "Not sent. This computer has no tip"}, {"", "no tip has changed"}, {second + " tip_status retracted", "retracted already"},
+		{first + checksum, "no tip with this secret"}, {first + checksum, "Not sent. The tip is retracted already"},
 	} {
-		f.fillField("#secret", test[0])
+		if test[0] != "" { // Otherwise the user repeats the step.
+			f.fillField("#secret", test[0])
+		}
 		f.activateControl("#retract")
 		f.activateControl("#confirm-retraction")
 		f.waitForText("#author-outcome", test[1])
@@ -99,7 +102,7 @@ func TestInboxCarriesTheCountsOfASecret(t *testing.T) {
 		query.Store(request.URL.RawQuery)
 		_, _ = io.WriteString(writer, `{"id":"a","state":"accepted","linked_count":2,"revision":7,"remaining":1}`)
 	})
-	secretText := string(client.NewSecret())
+	secretText := appendChecksum(client.NewSecret())
 	for range 2 {
 		f.activateControl("#use-secret")
 		f.fillField("#secret", secretText+" linked_count 1")
@@ -133,7 +136,7 @@ func TestInboxReportsTheOutcomeOfAClosedDialog(t *testing.T) {
 			_, _ = io.WriteString(writer, response)
 		})
 		f.activateControl("#use-secret")
-		f.fillField("#secret", string(client.NewSecret()))
+		f.fillField("#secret", appendChecksum(client.NewSecret()))
 		f.fillField("#author-text", "my reason")
 		f.pressKeys(kb.Escape)
 		f.waitForText("#author-outcome", "discards it")
@@ -339,4 +342,9 @@ func TestInboxPagesThePinsOfASearch(t *testing.T) {
 		f.activateControl("#show-older")
 	}
 	f.waitForText("#feed-progress", "No more stored tips match")
+}
+
+// appendChecksum returns a text with which the page sends at once, although the node has no tip with secret.
+func appendChecksum(secret client.Secret) string {
+	return fmt.Sprintf("%s secret_checksum %08x", secret, crc32.ChecksumIEEE([]byte(secret)))
 }

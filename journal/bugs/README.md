@@ -191,6 +191,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The first epoch's directory could go on signing bitmaps alone](former-single-directory-signs-alone.md)
 - [The documented skip did not pass a `reset` gap](forward-cannot-skip-reset.md)
 - [`forward` ignored a `Host` header](forward-drops-host-header.md)
+- [`forward --from-end` posted the whole log of a node that was waiting for its key](forward-from-end-posts-whole-log.md)
 - [`forward` logged the webhook's secret path](forward-logs-url-secret.md)
 - [`forward` repeated its request on a dead HTTP/2 connection](forward-reuses-dead-connection.md)
 - [`forward` replaced a correction by its tip](forward-undoes-correction.md)
@@ -234,6 +235,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A double click erased a secret, cancelled a tip or skipped a confirmation](inbox-double-click-hits-other-control.md)
 - ["Edit again" put a tip into whichever channel was selected](inbox-edit-again-changes-channel.md)
 - ["Edit again" destroyed an unsent tip](inbox-edit-again-loses-tip.md)
+- [The inbox did not mark a watch's new matches, and had no way back from older pages](inbox-lacks-position-among-matches.md)
 - [The tab kept sent tips' IDs and closed channels' names](inbox-lists-sent-requests.md)
 - [The inbox lost the Cancel button, and kept a cancelled tip's secret](inbox-loses-cancel-button.md)
 - [The inbox miscounted tips that it had not shown](inbox-miscounts-unshown-tips.md)
@@ -251,6 +253,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The empty form gave a sent tip back](inbox-undo-restores-sent-tip.md)
 - [Six visible inbox windows hung sending](inbox-windows-exhaust-connections.md)
 - [`catching_up` was false while the log was incomplete](incomplete-log-reported-as-complete.md)
+- [The search index could lose one tip of a channel](index-loses-highest-posting.md)
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
 - [`operator init` replaced an existing operator key](init-overwrites-operator-key.md)
 - [Keys of inline faults were not validated](inline-fault-keys-are-ignored.md)
@@ -308,6 +311,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Relays that had lost their logs never became ready](lost-logs-block-the-gap-vote.md)
 - [A tip whose two repeats were lost stayed pending for good](lost-repeats-strand-tip.md)
 - [Lost reports counted as failed hops](lost-reports-lower-hop-success.md)
+- [After a lost response, the next correction could repeat a revision](lost-response-repeats-revision.md)
 - [A snapshot without a valid roster undid a revocation](lost-roster-confirms-snapshot.md)
 - [A roster that nobody could supply stopped every desk that had heard of it](lost-roster-stalls-desks.md)
 - [`forward --watch '*'` discarded every tip after the watches were lost](lost-watches-silence-forward.md)
@@ -377,6 +381,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [While a retraction was pending, every repeat was sent](pending-retraction-is-not-final.md)
 - [With a pending roster, `revoke` exited with 0 in a minority partition](pending-roster-hides-minority.md)
 - [A token with only `curate` could read a tip by pinning it](pinning-shows-payload.md)
+- [The web inbox could not list about 780 large pins](pins-exceed-an-envelope.md)
 - [`plan --adversary 0` computed NaN](plan-without-adversary-has-nan.md)
 - [A port mapping went to another host or service, or was never renewed](port-mapping-faults.md)
 - [After a power loss and the loss of two directories, a new epoch halted](power-loss-halts-new-epoch.md)
@@ -514,6 +519,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`search` failed at a desk that had skipped about 1,000 tips](search-fails-after-skipped-tips.md)
 - [Search missed words in another letter case or normal form](search-misses-letter-case.md)
 - [Search refused the tag that `tail` prints](search-refuses-printed-tag.md)
+- [A webhook with two desks could miss a retraction](second-desk-hides-early-retraction.md)
 - [An epoch inherited an index that had no hash](second-epoch-inherits-no-index.md)
 - [A second `recover` undid the operator's own roster](second-recover-undoes-own-roster.md)
 - [One `send` broadcast twice after an outage of its connection](send-duplicates-after-outage.md)
@@ -610,6 +616,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A wait for tokens cut off desks of the previous release](token-wait-cuts-off-earlier-nodes.md)
 - [A token with a byte order mark was reported as a wrong listener](token-with-byte-order-mark.md)
 - [A loss that few relays knew of left no gap](too-few-holders-to-prove-a-loss.md)
+- [The Go client could report a stored retraction as refused](transport-repeats-empty-retraction.md)
 - [A minority kept the positions of an epoch that the chain had skipped](two-epochs-share-a-number.md)
 - [Two forgers gave readers false gaps](two-forgers-cause-time-gaps.md)
 - [Two neighbors could stop all of a desk's acceptances](two-neighbors-stop-acceptance.md)

@@ -4,8 +4,9 @@
 
 **Cause.** The page took the first match, and ignored the rest of the field.
 
-**Fix.** It refuses several secrets, a wrong `secret_checksum` and a retracted tip, and shows the receipt's `is_tip_unknown`. That warning comes only after the sending.
+**Fix.** It refuses several secrets, a wrong `secret_checksum` and a retracted tip, and shows the receipt's `is_tip_unknown`. That warning came only after the sending. So for a secret without a checksum, the page first asks `GET /v1/replies` whether the node has
+the tip, and otherwise sends only at a second request. A lookup that fails blocks nothing.
 
 **Test.** `TestInboxChecksTheSecretBeforeARetraction`.
 
-**Cost.** None.
+**Cost.** Up to 5 s before a correction or retraction while the node scans its log, and a second click at a desk that lacks the tip.

@@ -89,6 +89,7 @@ paths:
                   next_cursor: {type: string, description: The value of after for the next request.}
                   has_more: {type: boolean, description: Present if the node has further ciphertexts to try.}
                   missing_until: {type: string, format: date-time, description: Present if the log may lack replies from before this time.}
+                  is_tip_unknown: {type: boolean, description: "Present if the node has no tip with this secret, which may be mistyped or that of a question."}
         default: {$ref: "#/components/responses/Error"}
   /v1/channels:
     get:

@@ -33,6 +33,9 @@ func (log *Log) ListReplies(ctx context.Context, secret Secret, after string) (c
 	})); err != nil {
 		return list, err
 	}
+	if found, err := log.readBudget(ctx, secret); err == nil { // An unreadable tip must not hide its replies.
+		list.IsTipUnknown = found.channelLength == 0
+	}
 	list.HasMore = len(positions) > maxDecryptedCount
 	for _, position := range positions[:min(len(positions), maxDecryptedCount)] {
 		runtime.Gosched() // A node has one processor, and its relay must not wait for the decryptions.

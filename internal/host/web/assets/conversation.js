@@ -9,6 +9,7 @@ import { OUTCOME_LIFETIME_MS, Submission } from './submission.js';
 import { MAX_FRAMED_SIZE, SECRET_PREFIX, createTextNodes, decodePayload, describeInvisibleCharacters, describeSize, encodeText, findDisclosure } from './text.js';
 
 const MAX_REPLY_SIZE = 3072;
+const TIP_CHECK_TIMEOUT_MS = 2500;
 
 const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(getElement);
 
@@ -113,7 +114,7 @@ function findTextObstacle(field, kind) {
 }
 
 // Sends the text of the field with id, and returns false if nothing was or will be stored. counts are those of an author's secret.
-async function sendText(dialog, id, { query, secret, counts }) {
+async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) {
   const [field, outcome, controls] = [`#${id}`, '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
   const obstacle = findTextObstacle(field, query.kind);
   if (obstacle) {
@@ -128,6 +129,10 @@ async function sendText(dialog, id, { query, secret, counts }) {
   outcome.scrollIntoView({ block: 'nearest' });
   let receipt, submission;
   try {
+    if (mustCheckSecret && !await checkSecret(secret)) {
+      setState('refused', 'Not sent. This computer has no tip with this secret, so it may be mistyped or that of a question. If it is correct, send again.');
+      return false;
+    }
     const known = counts && await mergeCounts(secret, counts);
     submission = new Submission(text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision } });
     receipt = await submission.storeTip(() => {});
@@ -157,7 +162,11 @@ async function sendText(dialog, id, { query, secret, counts }) {
 }
 
 export function openQuestion(tip) {
-  getElement('question-tip').replaceChildren(...createQuotationNodes(tip));
+  const quotation = getElement('question-tip');
+  const showTip = (entry) => quotation.dataset.id === entry.id && quotation.replaceChildren(...createQuotationNodes(entry));
+  quotation.dataset.id = tip.id;
+  showTip(tip);
+  fetchJSON('GET', `/v1/messages/${tip.id}`).then(showTip, () => {}); // An amendment may have arrived since the list was loaded.
   getElement('send-question').onclick = async () => {
     const created = getElement('accepts-answer').checked
       ? showNewSecret(getElement('question-secrets'), 'Enter it under “Use a secret” to read the answer.') : undefined;
@@ -175,10 +184,27 @@ function readSecret() {
   return parsed;
 }
 
+// No failure of this lookup may block a retraction.
+async function isTipUnknown(secret) {
+  const options = { timeoutMs: TIP_CHECK_TIMEOUT_MS };
+  return fetchJSON('GET', '/v1/status', options)
+    .then((status) => fetchJSON('GET', '/v1/replies', { ...options, query: { after: status.end_cursor }, headers: { 'Treecast-Secret': secret } }))
+    .then((page) => Boolean(page.is_tip_unknown), () => false);
+}
+
+// Resolves to false, once for each typed secret, if that may be mistyped.
+async function checkSecret(secret) {
+  const field = getElement('secret');
+  if (field.dataset.isWarned) return true;
+  if (!await isTipUnknown(secret)) return true;
+  if (parseSecret(field.value).secret === secret) field.dataset.isWarned = 'true';
+  return false;
+}
+
 function sendAsAuthor(kind, to) {
-  const { secret, isRetracted, ...counts } = readSecret();
+  const { secret, isRetracted, hasChecksum, ...counts } = readSecret();
   if (isRetracted && !to) showOutcome(getElement('author-outcome'), 'Not sent. The tip is retracted already.');
-  else if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, counts, query: { kind, to } });
+  else if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, counts, query: { kind, to }, mustCheckSecret: !to && !hasChecksum });
 }
 
 function createReplyElement(reply) {
@@ -208,15 +234,17 @@ async function findReplies() {
   const searchText = outcome.firstChild; // Its result must not replace the outcome of a later submission.
   try {
     const { catching_up: isCatchingUp } = await fetchJSON('GET', '/v1/status');
-    let missingUntil = '';
+    let [missingUntil, hasTip] = ['', false];
     for (let page = { has_more: true }; page.has_more; replies.push(...page.replies)) {
       page = await fetchJSON('GET', '/v1/replies', { query: { after: page.next_cursor }, headers: { 'Treecast-Secret': secret } });
       if (parseSecret(field.value).secret !== secret) return; // The user has closed the dialog or entered another secret.
       if (page.missing_until > missingUntil) missingUntil = page.missing_until;
+      hasTip = !page.is_tip_unknown;
     }
     getElement('replies').replaceChildren(...replies.map(createReplyElement));
     searchText.data = [
       !replies.length && 'This computer stores no reply for this secret.',
+      !replies.length && !hasTip && 'It stores no tip with it either, so check it for a typing error unless it is that of a question.',
       isCatchingUp && 'Treecast is still fetching what it missed, so search again later.',
       missingUntil && `Replies from before ${new Date(missingUntil).toLocaleString()} may be missing here. Another desk may have them.`,
     ].filter(Boolean).join(' ');
@@ -248,6 +276,7 @@ export function startConversations() {
     dialog.oninput = ({ target }) => {
       if (target.matches('textarea')) renderTextNote(target);
       if (target.id !== 'secret') return;
+      delete target.dataset.isWarned;
       getElement('replies').replaceChildren();
       showConfirmation(false);
     };

@@ -16,7 +16,7 @@ const MAX_VIEW_COUNT = 50;
 
 const [feed, list] = ['feed', 'tips'].map(getElement);
 const [title, pauseButton, newestButton, progress] = ['feed-title', 'pause', 'show-newest', 'feed-progress'].map(getElement);
-const [olderButton, laterButton] = ['show-older', 'show-later'].map(getElement);
+const [olderButton, newerButton, laterButton] = ['show-older', 'show-newer', 'show-later'].map(getElement);
 
 // The browser writes its history to disk, so an entry has only a random key of this map.
 const viewByHistoryKey = new Map();
@@ -66,7 +66,7 @@ function renderControls() {
   getElement('show-all').ariaCurrent = view.isInbox ? 'page' : null;
   getElement('show-pins').ariaCurrent = isPinned ? 'page' : null;
   pauseButton.hidden = Boolean(view.isFixed || view.isThread);
-  newestButton.hidden = olderButton.hidden = laterButton.hidden = true;
+  newestButton.hidden = olderButton.hidden = newerButton.hidden = laterButton.hidden = true;
   olderButton.textContent = view.isThread ? 'Show earlier parts' : 'Show older tips';
   (view.isThread ? list : laterButton).before(olderButton);
 }
@@ -99,7 +99,7 @@ function focusTitle() {
 // Shows the view of filter in a new history entry. exitRow is the tip from which the user opens it, if any.
 export function showView(filter = {}, exitRow) {
   Object.assign(view, { exitRow, scrollTop: feed.scrollTop });
-  const isSameFilter = JSON.stringify(filter) === JSON.stringify(view.filter);
+  const isSameFilter = JSON.stringify({ ...filter, seenCursor: undefined }) === JSON.stringify({ ...view.filter, seenCursor: undefined });
   if (!isSameFilter) history.pushState(crypto.randomUUID(), '');
   focusTitle();
   activateView(Object.assign(createView(filter), { isNested: isSameFilter ? view.isNested : Boolean(exitRow) }));
@@ -233,10 +233,9 @@ export function startFeed() {
     if (view.isStale) reloadView();
     else view.showArrivals();
   };
-  olderButton.onclick = () => {
-    const loading = view;
-    loading.loadOlder().then((element) => element?.focus(), (error) => reportError(loading, error));
-  };
+  const focusLoaded = (loading, loaded) => loaded.then((element) => element?.focus(), (error) => reportError(loading, error));
+  olderButton.onclick = () => focusLoaded(view, view.loadOlder());
+  newerButton.onclick = () => focusLoaded(view, view.loadNewer());
   laterButton.onclick = () => {
     const lastElement = list.lastElementChild;
     view.showArrivals();

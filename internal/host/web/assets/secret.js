@@ -17,18 +17,20 @@ function computeChecksum(text) {
   return ~checksum >>> 0;
 }
 
-// Returns secret, linkedCount, lastRevision and isRetracted, or only error. text may be the whole content of a secret file.
+// Returns secret, linkedCount, lastRevision, isRetracted and hasChecksum, or only error. text may be the whole content of a secret file.
 export function parseSecret(text) {
   const listMatches = (pattern) => [...text.matchAll(pattern)].map((match) => match[1]);
   const secret = text.match(new RegExp(`${SECRET_PATTERN.source}(?![0-9a-fA-F])`))?.[0].toLowerCase();
   if (!secret) return { error: `Enter a secret. It starts with “${SECRET_PREFIX}”, and has 64 further characters.` };
   if (text.toLowerCase().replaceAll(secret, '').includes(SECRET_PREFIX)) return { error: 'The field has several secrets. Clear it, and enter one.' };
-  if (listMatches(/secret_checksum ([0-9a-fA-F]{8})/g).some((checksum) => parseInt(checksum, 16) !== computeChecksum(secret))) {
+  const checksums = listMatches(/secret_checksum ([0-9a-fA-F]{8})/g);
+  if (checksums.some((checksum) => parseInt(checksum, 16) !== computeChecksum(secret))) {
     return { error: 'The secret does not match its secret_checksum. One of them is mistyped.' };
   }
   const readMaximum = (pattern) => Math.max(0, ...listMatches(pattern));
   return {
     secret, linkedCount: readMaximum(/linked_count (\d+)/g), lastRevision: readMaximum(/last_revision (\d+)/g), isRetracted: text.includes('tip_status retracted'),
+    hasChecksum: checksums.length > 0,
   };
 }
 

@@ -42,7 +42,11 @@ export function describeGap({ gap, tag, sequence }) {
   }
 }
 
-export function createEntryElement(entry, { isThread }) {
+// A cursor has a version of 1 byte, an epoch of 8 and a position of 8, in base64url. The result sorts like that position.
+const getCursorPosition = (cursor) => atob(cursor.replaceAll('-', '+').replaceAll('_', '/')).slice(9, 17);
+
+// filter.seenCursor is that of a watch when it was opened.
+export function createEntryElement(entry, { isThread, filter: { seenCursor } }) {
   if (entry.gap) return createElement('li', { className: 'gap notice', tabIndex: -1 }, describeGap(entry));
   const element = getElement('tip-template').content.firstElementChild.cloneNode(true);
   const select = (selector) => element.querySelector(selector);
@@ -58,6 +62,7 @@ export function createEntryElement(entry, { isThread }) {
     expandButton.hidden = true;
   };
   showText(select('.tip-note'), note);
+  select('.new-label').hidden = !seenCursor || getCursorPosition(entry.cursor) <= getCursorPosition(seenCursor);
   Object.assign(select('time'), { dateTime: entry.received_at, textContent: formatTime(entry.received_at), title: 'When this computer received it' });
   Object.assign(select('.tag'), { textContent: formatTag(entry.tag), title: 'Tips with the same code come from one sender' });
   select('.tag').style.setProperty('--hue', parseInt(entry.tag.slice(0, 4), 16) % 360);

@@ -17,7 +17,7 @@ const NEWEST_ENTRY = Symbol();
 // This cursor continues a search with its remaining pins.
 const REMAINING_PINS = Symbol();
 
-const [list, olderButton, laterButton, progress] = ['tips', 'show-older', 'show-later', 'feed-progress'].map(getElement);
+const [list, olderButton, newerButton, laterButton, progress] = ['tips', 'show-older', 'show-newer', 'show-later', 'feed-progress'].map(getElement);
 
 function labelButtons({ element, entry }) {
   if (!element.matches('.tip')) return;
@@ -48,6 +48,8 @@ class View {
   hasMissedArrivals = false;
   // hasPagedBack: the newest rows have made room for older ones, which only the user may replace.
   hasPagedBack = false;
+  // newerCursors has the cursor of the first row of each page that has left the top, the latest last.
+  newerCursors = [];
   hasMutedEntries = false;
   note = '';
 
@@ -95,7 +97,7 @@ class View {
   async loadOlder() {
     let firstElement;
     this.isLoading = true;
-    olderButton.hidden = true;
+    olderButton.hidden = newerButton.hidden = true;
     for (let count = 0; this.olderCursor && count < PAGE_SIZE;) {
       const until = this.olderCursor;
       const page = await this.searchEntries({ until: until !== NEWEST_ENTRY && until, reorder_until: this.status?.end_cursor, limit: PAGE_SIZE });
@@ -121,8 +123,16 @@ class View {
     return firstElement;
   }
 
-  handleRemovedRows() {
+  handleRemovedRows(rows) {
     this.isStale = this.hasPagedBack = true;
+    this.newerCursors.push(...rows.filter((_, index) => index % PAGE_SIZE === 0).map((row) => row.entry.cursor));
+  }
+
+  // Replaces the list by the page that has last left its top.
+  loadNewer() {
+    [this.rows, this.olderCursor] = [[], this.newerCursors.pop()];
+    list.replaceChildren();
+    return this.loadOlder();
   }
 
   // A hidden page fetches no tips.
@@ -210,6 +220,7 @@ class View {
   renderEnd() {
     if (this.isLoading) return;
     olderButton.hidden = !this.olderCursor;
+    newerButton.hidden = !this.newerCursors.length;
     showText(progress, this.olderCursor ? '' : this.describeEnd());
   }
 }
@@ -255,8 +266,13 @@ class SearchView extends View {
   }
 
   handleRemovedRows(rows) {
-    super.handleRemovedRows();
+    super.handleRemovedRows(rows);
     rows.filter((row) => isPinned(row.entry.id)).forEach((row) => this.removedIDs.add(row.entry.id));
+  }
+
+  loadNewer() {
+    this.removedIDs.clear();
+    return super.loadNewer();
   }
 
   // No query matches the ID of a tip, so this asks for the tip until it has arrived.
@@ -391,7 +407,7 @@ class TipView extends FixedView {
   }
 }
 
-// filter has text and perhaps watchName, tag and perhaps origin, id, isPinned, or nothing.
+// filter has text and perhaps watchName and seenCursor, tag and perhaps origin, id, isPinned, or nothing.
 export function createView(filter) {
   if (filter.id) return new TipView(filter);
   if (filter.isPinned) return new PinView(filter);

@@ -18,7 +18,7 @@ let refreshCount = 0;
 const findWatch = (name) => watches.find((watch) => watch.name === name);
 
 function createButton(name) {
-  const onclick = () => showView({ text: findWatch(name).query, watchName: name });
+  const onclick = () => showView({ text: findWatch(name).query, watchName: name, seenCursor: findWatch(name).seen_cursor });
   const button = createElement('button', { onclick }, createElement('bdi', {}, revealText(name)), createElement('span', { className: 'count' }));
   buttonByName.set(name, button);
   list.append(button);
@@ -89,7 +89,7 @@ async function removeWatch() {
     if (error.code !== 'not_found') return showNotice(`The removal is not confirmed. ${describeInputError(error)}`);
   }
   await refreshWatches();
-  if (view === getView()) reloadView({ watchName: undefined });
+  if (view === getView()) reloadView({ watchName: undefined, seenCursor: undefined });
 }
 
 export async function startWatches() {
