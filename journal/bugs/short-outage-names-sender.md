@@ -1,30 +1,26 @@
-# Open: a tip that is pending during a short outage leaves just after its desk returns
+# A tip that was pending during a short outage left just after its desk returned
 
-Found while measuring [renewal](withheld-tip-fails-before-expiry.md). Every release has it.
+Found while measuring [renewal](withheld-tip-fails-before-expiry.md). An independent test of anonymity found that a full disk counted as no outage at all.
 
-**Cause.** A tip is deferred only if its hour has passed. Otherwise it leaves soon after the restart. It looks like any other tip, but colluders that always guess the desk
-that has just returned are right for it. With the outbox's delays and a model of 10 returns an hour, as among 1,000 members, that is 99.8% of such tips. The model omits the variation of a start.
+**Symptom.** Colluders that always guess the desk that has just returned named 34 and 37% of the retried tips in two simulations of 1,000 peers, in which 9% of the senders crashed.
 
-**Failed attempt.** We deferred every pending anonymous tip after any outage, by removing `hasPassedHour` from `deferStaleBroadcasts`. That hides the return, but
-[loses tips](deferred-tip-expires-unsent.md) that are delivered today, so it was not applied.
+**Cause.** A tip was deferred only if its hour had passed. Otherwise it left seconds after the restart.
 
-| Among 1,000 members | Today | With the deferral |
-|---|---|---|
-| Senders named in the model | 99.8% | 1.5% |
-| `core/short_outage_names_sender`: 48 real desks crash with an unsent tip, run for 2 minutes, and are off for 40 hours. One run each, on a loaded machine | All tips arrive 23 to 26 s after the start | All tips fail unsent |
-| Unsent and failed of 100 tips in the outbox's fixture, if the desk runs for 10 minutes, 1, 4 or 8 hours, and returns after 2 days | Not run | 96, 83, 37 and 0 |
+**Failed attempts.** Deferring every pending tip once [lost tips](deferred-tip-expires-unsent.md), until a tip that has never left could always be renewed.
+The [hold](../../docs/protocol.md#the-hold) in proportion to the outage bounds how often an accusation is right. It does not lower the share of the waiting tips for which the constant guess is right, which was 92% after a minute by calculation.
 
-**Narrowed.** A returning desk now [holds](../../docs/protocol.md#the-hold) its tips in proportion to its outage, so the first tips after a return are no longer likely to be its own. That bounds how often an accusation is right.
-It does not lower the share of waiting tips for which the constant guess is right: by calculation, a minute leaves 92% named and P4 needs 2 hours. The test is `TestBroadcastsAroundAnOutageLeaveUniformlyAfterIt`.
+**Fix.** Every anonymous tip that is pending during an outage is [deferred](../../docs/protocol.md#the-deferral) uniformly within the time in which 72 desks return, and then travels in windows.
 
-**Fixed: a second restart ended the hold** of the tips that were submitted since the return. After an outage of 14 hours among 1,000 members, 20 of 20 then left within 2 minutes, where one in 30 should.
-A first fix backdated the pending tips, and so missed a restart with an idle outbox. Every desk now stores the interval within which holds end. An outage suspends and extends it, and only uptime consumes it.
+- One predicate, `Conditions.isAvailable`, defines an outage for the deferral, the hold and a channel's account. It includes a failing disk, and 3 s without a reply to any probe, because a node lacks a majority only much later.
+- A deferral refuses no tip. Deferred tips do not count toward the queue, and a successor waits for as long as its predecessor does.
+- A signed question has its own draw. Its recipient could otherwise name the sender of the tips that left with it.
+- The rate of returns is assumed and not measured, because colluders can fake returns.
+
+**The hold survives restarts.** Every desk stores the interval within which holds end. An outage suspends and extends it, and only uptime consumes it.
 Storing the drawn hold would have dated the tips' departure, and storing the outage's start would have held a desk that restarts often for ever. The outage is dated by the stored head, because `current_until` is set only at a sender.
-The tests are `TestRestartDoesNotEndTheHoldOfANewBroadcast`, `TestRestartWithAnIdleOutboxDoesNotEndTheHold` and `TestStoredHoldIntervalShowsNoSenderAndEndsDespiteRestarts`.
 
-**Why the rest stays open.** The deferral would no longer lose an unsent tip, but it would delay every tip that meets a restart by 3.6 hours on average among 1,000 members.
+**Tests.** `deferral_test.go`, `hold_test.go` and `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage` of the outbox. The simulator permits a deferral only for a tip that has met an outage, and awaits those of 50,000 members.
 
-**Built, but not in the product.** Commit 516bab3f, which the next commit reverts, defers every anonymous tip that is pending during any outage, a full disk included. The reproduction of the full disk passes with it.
-It still needs an estimator that guesses the desk that has just returned, a measurement of P4, the fault tests, and a review of the checker's new rule. The kept schedule `withheld-tip-164` had not finished after 6 minutes with it, probably awaiting a deferral.
+**Cost.** By calculation, such a tip waits 4.3 minutes on average among 50,000 desks, and 3.6 hours among 1,000. Small networks defer nothing. Colluders that can keep a desk unready for 3 s can delay its pending tips as long.
 
-Expected failure: `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage`.
+**What remains.** A desk that loses only its cells does not notice that outage. Under a `message_lifetime_hours` below 15, the deferral among 1,000 desks is shortened so that it loses no tip.

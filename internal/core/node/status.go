@@ -71,7 +71,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	isCheckingChannels := status.IsReady && node.outbox.IsCheckingChannels()
 	status.IsReady = status.IsReady && !isCheckingChannels
 	warn(isCheckingChannels, WarningCheckingChannels, outbox.CheckingChannelsReason)
-	warn(node.outbox.HasDeferred(), "broadcast_deferred", outbox.DeferralReason)
+	deferralWarning := node.outbox.GetDeferralWarning()
+	warn(deferralWarning != "", "broadcast_deferred", deferralWarning)
 	warn(node.outbox.HasWithheld(), "broadcast_withheld", outbox.WithholdingReason)
 	if refusal := node.rosters.GetRefusal(); refusal != nil {
 		warn(true, "roster_refused", refusal.Error())

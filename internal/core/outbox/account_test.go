@@ -133,7 +133,8 @@ func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
 		f.restart()
 		f.catchUp()
 		remainingCounts = append(remainingCounts, max(f.ListChannels()[0].Remaining, 0)) // An ended channel is not listed.
-		if f.runUntil(200); slices.Max(f.attemptRounds[sent.ID()]) < 120 {
+		f.runUntilSent(sent)
+		if f.runUntil(f.round + 200); slices.Max(f.attemptRounds[sent.ID()]) < f.round-80 {
 			t.Errorf("%+v: the attempts were in the rounds %v; expected later ones", test, f.attemptRounds[sent.ID()])
 		}
 		if receipt := f.stage(outbox.Submission{Payload: tip, Channel: "open"}); receipt.Remaining != outbox.UnlimitedRemaining {
@@ -221,8 +222,7 @@ func TestLongQueueOfAChannelIsNotDeferred(t *testing.T) {
 		}).Roster)
 		f.submitMany(outbox.Submission{Payload: make([]byte, message.MaxPayloadSize), Channel: "a"}, 45)
 		if isRestart {
-			f.restart()
-			f.round += treeRounds + retryRounds
+			f.restartAndAwaitDeferral()
 		}
 		f.SetConditions(outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1, ArrivalProbability: 1})
 		f.Tick(f.getTime())

@@ -69,3 +69,16 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 		}
 	}
 }
+
+// checkArrivalLimit returns a *BusyError if a broadcast of channel has only one burst per maxDeferral.
+func (outbox *Outbox) checkArrivalLimit(channel Channel) error {
+	for _, waiting := range outbox.entries {
+		if waiting.Receipt.Tag == channel.Tag && waiting.phase != phaseReturned && outbox.tickedAt < waiting.deferredUntil {
+			return &BusyError{
+				Reason:     "an earlier broadcast of this channel has had many attempts, and is retried only once an hour, so that those do not reveal its sender",
+				RetryAfter: waiting.deferredUntil.Sub(outbox.tickedAt),
+			}
+		}
+	}
+	return nil
+}

@@ -55,9 +55,9 @@ func (e *entry) isInAnonymousChannel() bool {
 func (e *entry) isOneShot() bool { return !e.IsUnlimited && !e.isInAnonymousChannel() }
 
 // hasOtherEvidence reports whether more than the attempts of e points to its sender. That of
-// a renewed message hides only among the desks that have just returned.
+// a deferred or renewed message hides only among the desks that have just returned.
 func (e *entry) hasOtherEvidence() bool {
-	return e.isInAnonymousChannel() || e.isLinkable || e.Message.Form() == message.FormRenewed
+	return e.isInAnonymousChannel() || e.isLinkable || e.deferral != deferral{} || e.Message.Form() == message.FormRenewed
 }
 
 func (outbox *Outbox) needsMerge(due *entry) bool {

@@ -52,6 +52,10 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 // advanceBroadcast takes the nearest earlier broadcast of the channel that is pending, or nil, as predecessor.
 func (outbox *Outbox) advanceBroadcast(now clock.Instant, pending, predecessor *entry) {
 	outbox.reviewEmissions(pending)
+	pending.awaitsPredecessor = predecessor != nil && outbox.holdsSuccessors(predecessor)
+	if pending.phase == phaseSending && outbox.isHeld(pending) {
+		pending.phase = phaseWaiting // A node that wakes from a suspension emits trees before it is ready.
+	}
 	if outbox.isAcceptanceDue(now, pending) && pending.phase != phaseSending && predecessor == nil {
 		outbox.acceptBroadcast(pending)
 		return
@@ -65,8 +69,8 @@ func (outbox *Outbox) advanceBroadcast(now clock.Instant, pending, predecessor *
 	if pending.phase != phaseSending && now.Local.Add(deadlineTolerance) >= pending.decideAt {
 		outbox.decidePhase(now, pending, predecessor)
 	}
-	// Until wasReady, the passed hour must stay, because holdAfterOutage has yet to see it.
-	if pending.phase == phaseDue && outbox.wasReady && !outbox.isHeld(pending) && outbox.needsRenewal(pending) && outbox.canSend(pending) {
+	// During an outage the passed hour stays, so that drawDeferrals sees it.
+	if pending.phase == phaseDue && outbox.conditions.isReady() && !outbox.isHeld(pending) && outbox.needsRenewal(pending) && outbox.canSend(pending) {
 		outbox.renewChannel(now.Network, pending)
 	}
 }

@@ -79,6 +79,11 @@ type transmission struct {
 
 	// No burst starts before deferredUntil (backoff.go) or heldUntil (hold.go).
 	deferredUntil, heldUntil clock.Local
+	deferral                 deferral
+	// isResumed: an earlier process has stored it, and this one has not been available yet.
+	isResumed bool
+	// awaitsPredecessor: Outbox.holdsSuccessors applies to an earlier broadcast of its channel.
+	awaitsPredecessor bool
 	// isRenewalUnstored: a restart would resume from an earlier version of Message.
 	isRenewalUnstored bool
 	// firstSentAt is when this process cleared Renewal.IsUnsent, or 0.

@@ -2,37 +2,25 @@ package outbox
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
 // Tips accumulate while a desk is down, in its outbox or with its user, and colluders see when it returns. If the backlog of
 // an outage leaves uniformly within a time J, the desk is at most 1 + outage / J times as likely a sender as any other.
-// So a node that resumes holds its anonymous broadcasts. A deferral is the longer hold of one whose passed hour shows its wait.
+// So a node that resumes holds its anonymous broadcasts. Those that were pending are deferred for longer (deferral.go).
 
 const (
 	// maxReturnPosterior is about how often colluders are right if they accuse a desk because it has just returned.
 	maxReturnPosterior = 0.02
-	// maxDeferral trades the delay of a late broadcast against the number of desks that
-	// have returned meanwhile. It is exceeded only if those would be under minReturnCount.
-	maxDeferral    = time.Hour
-	minReturnCount = 72
-	// hourlyReturnShare assumes that 8% of the members are honest and down, for 8 hours on average.
-	hourlyReturnShare = 0.01
 	// maxTickInterval is exceeded only if the process was paused or its host suspended.
 	maxTickInterval = 10 * time.Second
 	// maxUndatedUptime bounds the uptime that a start mistakes for a part of the outage, if the directories were down.
 	maxUndatedUptime = 10 * time.Second
 )
-
-// DeferralReason describes the state in which Outbox.HasDeferred is true.
-const DeferralReason = "a broadcast follows an outage of this node or has had many attempts, and is deferred " +
-	"by up to an hour, or 8 in a network of under 7,200 members, so that its arrival does not reveal its sender; keep the node running"
 
 // HoldInterval is the interval within which holds end. Only time in which the node is ready consumes
 // it. It depends on neither the outbox's content nor the drawn hold, so the stored value shows no sender.
@@ -70,43 +58,45 @@ func (outbox *Outbox) updateHoldInterval(now clock.Network, isReady, hasResumed 
 	outbox.holdInterval = interval
 }
 
-// holdAfterOutage acts when the node is ready again after a start, a pause or any other outage. It precedes recordUptime.
+// holdAfterOutage acts when the node is available again after a start, a pause or any other outage. It precedes recordUptime.
 func (outbox *Outbox) holdAfterOutage(now clock.Instant) {
-	isReady := outbox.conditions.isReady() && outbox.conditions.NoTreeReason == ""
+	isReady := outbox.conditions.isAvailable(now.Local)
 	hasResumed := isReady && (!outbox.wasReady || now.Local.Sub(outbox.tickedAt) > maxTickInterval)
 	outbox.updateHoldInterval(now.Network, isReady, hasResumed)
 	if outbox.wasReady, outbox.tickedAt = isReady, now.Local; hasResumed {
 		outbox.resumedAt = now.Local
 		outbox.drawHolds(now)
 	}
-	for _, sent := range outbox.entries {
-		if !isReady && sent.phase == phaseSending && outbox.isAnonymous(sent) && sent.Message.Hour() < message.GetHour(now.Network) {
-			sent.phase = phaseWaiting // a node that wakes from a suspension emits trees before it is ready
-		}
-	}
+	outbox.deferAfterOutage(now, isReady)
 }
 
-// drawHolds uses one draw for all broadcasts, because the first of several would come sooner after the return.
+// drawCount: the broadcasts share one draw, because the first of several would come sooner after the return. Those
+// with Record.IsSigned have another, because their recipient would know whose broadcasts leave with them.
+const drawCount = 2
+
+func (outbox *Outbox) drawShares() [drawCount]float64 {
+	return [drawCount]float64{outbox.random.Float64(), outbox.random.Float64()}
+}
+
+func (e *entry) getDrawIndex() int {
+	if e.IsSigned {
+		return 1
+	}
+	return 0
+}
+
 func (outbox *Outbox) drawHolds(now clock.Instant) {
-	share, channelHolds := outbox.random.Float64(), map[message.Tag]clock.Local{}
-	holdSpread := max(outbox.holdInterval.getDuration(), outbox.computeHoldSpread(now.Network.Sub(outbox.findBacklogStart(now.Network))))
-	outbox.heldUntil = max(outbox.heldUntil, now.Local.Add(time.Duration(share*float64(holdSpread))))
+	spread := max(outbox.holdInterval.getDuration(), outbox.computeHoldSpread(now.Network.Sub(outbox.findBacklogStart(now.Network))))
+	if spread == 0 {
+		return
+	}
+	for index, share := range outbox.drawShares() {
+		outbox.heldUntil[index] = max(outbox.heldUntil[index], now.Local.Add(time.Duration(share*float64(spread))))
+	}
+	outbox.holdsEndAt = max(outbox.holdsEndAt, now.Local.Add(spread))
 	for _, waiting := range outbox.entries {
-		if waiting.isFinal() || !outbox.isAnonymous(waiting) {
-			continue
-		}
-		spread, tag := holdSpread, waiting.Receipt.Tag
-		// A flapping link must not prolong a deferral for ever.
-		if outbox.hasPassedHour(waiting) && outbox.canSend(waiting) && !outbox.isHeld(waiting) {
-			spread = outbox.getDeferralSpread(now.Network, waiting)
-		}
-		if spread > 0 { // It follows the other waits, which are too regular to hide a return.
-			from := max(now.Local, waiting.decideAt, waiting.deferredUntil)
-			waiting.heldUntil = max(waiting.heldUntil, from.Add(time.Duration(share*float64(spread))))
-		}
-		waiting.heldUntil = max(waiting.heldUntil, channelHolds[tag]) // A successor shows its predecessor's hour.
-		if channelHolds[tag] = waiting.heldUntil; outbox.isHeld(waiting) && waiting.phase == phaseSending {
-			waiting.phase = phaseWaiting
+		if !waiting.isFinal() {
+			waiting.heldUntil = outbox.heldUntil[waiting.getDrawIndex()]
 		}
 	}
 }
@@ -132,49 +122,10 @@ func (outbox *Outbox) computeHoldSpread(backlog time.Duration) time.Duration {
 	return spread
 }
 
-// getDeferralSpread leaves half of its remaining lifetime to the bursts of a message that cannot be renewed. The
-// deferral of another can outlast its last hour, because a lower limit would show when the node has returned.
-func (outbox *Outbox) getDeferralSpread(now clock.Network, waiting *entry) time.Duration {
-	spread := ComputeDeferralSpread(outbox.Roster)
-	if waiting.Message.IsRenewable() {
-		return spread
-	}
-	return min(spread, max(outbox.getExpiry(waiting.Message.Hour()).Sub(now)-expiryMargin, 0)/2)
-}
-
-// ComputeDeferralSpread returns the longest deferral after an outage.
-func ComputeDeferralSpread(members *roster.Roster) time.Duration {
-	if !members.IsLarge() {
-		return 0
-	}
-	hours := minReturnCount / (hourlyReturnShare * float64(members.GetAnonymitySetSize()))
-	return max(time.Duration(hours*float64(time.Hour)), maxDeferral)
-}
-
 // getSigningTime also dates a result of chain.Header.WithoutHistory, whose Time is the earliest possible.
 func getSigningTime(head *chain.Header) clock.Network { return max(head.Time, head.FloorTime) }
 
 // isHeld reports whether e may be neither renewed nor sent yet.
 func (outbox *Outbox) isHeld(e *entry) bool {
-	return outbox.tickedAt < e.heldUntil && outbox.isAnonymous(e)
-}
-
-// isDeferred reports whether a message that needs a burst waits because of its passed hour or its many attempts.
-func (outbox *Outbox) isDeferred(e *entry) bool {
-	return e.phase != phaseReturned && (outbox.tickedAt < e.deferredUntil || outbox.isHeld(e) && outbox.hasPassedHour(e))
-}
-
-// HasDeferred reports whether a pending broadcast is deferred or held.
-func (outbox *Outbox) HasDeferred() bool {
-	return slices.ContainsFunc(outbox.entries, func(e *entry) bool { return outbox.isDeferred(e) || e.phase == phaseDue && outbox.isHeld(e) })
-}
-
-// checkDeferral returns a *BusyError if a successor in the channel could not be delivered yet.
-func (outbox *Outbox) checkDeferral(channel Channel) error {
-	for _, waiting := range outbox.entries {
-		if waiting.Receipt.Tag == channel.Tag && outbox.isDeferred(waiting) {
-			return &BusyError{Reason: DeferralReason, RetryAfter: max(waiting.deferredUntil, waiting.heldUntil).Sub(outbox.tickedAt)}
-		}
-	}
-	return nil
+	return outbox.isAnonymous(e) && (outbox.presence.isAway || e.awaitsPredecessor || outbox.tickedAt < max(e.heldUntil, e.deferral.until))
 }

@@ -9,23 +9,19 @@ import (
 )
 
 // Among 1,000 members, an outage of 14 minutes gives holds of up to a minute.
-func TestBroadcastsAroundAnOutageLeaveUniformlyAfterIt(t *testing.T) {
+func TestBroadcastsAfterAnOutageLeaveUniformly(t *testing.T) {
 	const outageRounds, spreadRounds = 840, 60
-	f := newMeteredFixture(t, 1000, 1000)
-	for _, isPending := range []bool{true, false} {
+	for _, name := range []string{"restart", "full disk"} {
+		f := newMeteredFixture(t, 1000, 1000)
 		var delays []int
 		for range 100 {
 			f.round = 0
 			f.resetNetwork()
 			f.publishCheckpoint()
-			if !isPending {
-				outages["restart"](f, outageRounds)
-				f.runUntil(f.round + 1)
-			}
+			f.runUntil(1)
+			outages[name](f, outageRounds)
+			f.runUntil(f.round + 1)
 			waiting := f.submit("")
-			if isPending {
-				outages["restart"](f, outageRounds)
-			}
 			for len(f.attemptRounds[waiting.ID()]) == 0 {
 				if f.round > outageRounds+2*decisionRound && !f.HasDeferred() {
 					t.Fatal("a held broadcast raises no warning")
@@ -36,7 +32,7 @@ func TestBroadcastsAroundAnOutageLeaveUniformlyAfterIt(t *testing.T) {
 		}
 		slices.Sort(delays)
 		if spread, median := delays[99]-delays[0], delays[50]-delays[0]; spread < 0.9*spreadRounds || spread > spreadRounds+1 || median < spreadRounds/3 || median > 2*spreadRounds/3 {
-			t.Errorf("pending %t: the first attempts span %d s, with a median of %d s; expected %d s and half of that", isPending, spread, median, spreadRounds)
+			t.Errorf("%s: the first attempts span %d s, with a median of %d s; expected %d s and half of that", name, spread, median, spreadRounds)
 		}
 	}
 }

@@ -9,8 +9,7 @@ import (
 
 // A message whose hour has passed shows that it has waited, and colluders see which desks have
 // just returned from an outage. So the hour is postdated, which hides most short outages. A message
-// whose hour has passed all the same is deferred, so that its release does not show when its desk
-// returned (hold.go), and is then renewed (renew.go, journal/signed-hour.md).
+// whose hour has passed all the same is deferred for longer (deferral.go), and is then renewed (renew.go, journal/signed-hour.md).
 
 // maxPostdating leaves 5 minutes of the hour by which an inbox lets a message be ahead.
 const maxPostdating = 55 * time.Minute

@@ -48,6 +48,16 @@ var outages = map[string]func(f *fixture, resumeRound int){
 		f.runUntil(resumeRound)
 		f.SetConditions(ready)
 	},
+	"full disk": func(f *fixture, resumeRound int) {
+		f.SetConditions(outbox.Conditions{IsDiskFailing: true})
+		f.runUntil(resumeRound)
+		f.SetConditions(ready)
+	},
+	"unnoticed cut": func(f *fixture, resumeRound int) {
+		f.SetConditions(outbox.Conditions{LastReplyAt: f.getTime().Local})
+		f.runUntil(resumeRound)
+		f.SetConditions(ready)
+	},
 	"partition": func(f *fixture, resumeRound int) {
 		f.SetConditions(outbox.Conditions{NotReadyReason: "cut off"})
 		f.runUntil(resumeRound)
@@ -99,28 +109,6 @@ func TestReleaseOfAPassedHourDoesNotShowWhenTheNodeReturned(t *testing.T) {
 				t.Fatalf("%s: the delays are %v s; expected a uniform spread over an hour", name, delays)
 			}
 		}
-	}
-}
-
-func TestDeferralCoversOnlyAnonymousBroadcastsWithAPassedHourAndTheirSuccessors(t *testing.T) {
-	f := newLongLivedFixture(t)
-	passed := f.submit("a")
-	f.stage(outbox.Submission{Payload: tip, Channel: "named", IsUnlimited: true})
-	f.store()
-	named := f.stored.Records[1].Message
-	f.round = roundsPerHour + 10
-	successor, recent := f.submit("a"), f.submit("")
-	f.restart()
-	f.catchUp()
-	f.assertBusy(nextInChannel)
-	if delays := f.measureDeferral(named, recent); !f.HasDeferred() || slices.Max(delays) > 2*burstSize {
-		t.Fatalf("HasDeferred is %t, and the other broadcasts waited for %v rounds", f.HasDeferred(), delays)
-	}
-	f.receive(named)
-	f.receive(recent)
-	f.runUntil(f.round + burstSize)
-	if delays := f.measureDeferral(passed, successor); delays[0] < 60 || delays[1] < delays[0] {
-		t.Errorf("the broadcast waited for %d rounds, and its successor for %d", delays[0], delays[1])
 	}
 }
 

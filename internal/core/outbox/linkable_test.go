@@ -26,10 +26,9 @@ func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
 		for _, isRestart := range []bool{false, true} {
 			f := newMergingFixture(t)
 			sent := f.submitMany(outbox.Submission{Payload: tip}, 6)
-			if isRestart {
-				f.restart()
-				f.round += treeRounds + retryRounds
-				f.Tick(f.getTime())
+			if isRestart { // Deferred broadcasts all travel in windows.
+				f.restartAndAwaitDeferral()
+				expected = append([][]int{{0}, {1}}, expected...)
 			}
 			var windows [][]int
 			for content := f.offerWindow(); content.Message != nil; content = f.offerWindow() {

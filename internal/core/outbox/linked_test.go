@@ -6,8 +6,6 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
-	"treecast/internal/format/roster"
-	"treecast/internal/testutil/rostertest"
 )
 
 func TestCancelledBroadcastNeverLeaves(t *testing.T) {
@@ -66,10 +64,11 @@ func TestBroadcastThatALostStateHasSentIsNotCancellable(t *testing.T) {
 	}
 }
 
+// A deferral also causes a window, and only a large network has one.
 func TestLinkedBroadcastTravelsInAWindowAfterARestart(t *testing.T) {
 	for _, isLinked := range []bool{false, true} {
 		f := newFixture(t)
-		f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, nil).Roster
+		f.Roster.Parameters.MergeLayer = 1
 		f.stage(outbox.Submission{Payload: []byte("x"), IsLinked: isLinked})
 		f.store()
 		f.restart()

@@ -50,10 +50,10 @@ func newUptime(snapshot Snapshot) uptime {
 	return uptime{currentUntil: snapshot.CurrentUntil, outages: slices.Clone(snapshot.Outages), shortOutages: slices.Clone(snapshot.ShortOutages)}
 }
 
-// recordUptime ends an outage at now. It does nothing while now may be wrong.
+// recordUptime ends an outage at now. It does nothing during one, when now may be wrong.
 func (outbox *Outbox) recordUptime(now clock.Network) {
 	u := &outbox.uptime
-	if !outbox.conditions.isReady() {
+	if !outbox.conditions.isAvailable(outbox.tickedAt) {
 		return
 	}
 	if u.restart.Until == 0 {

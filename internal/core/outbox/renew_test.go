@@ -29,7 +29,8 @@ func newSizedRenewingFixture(t *testing.T, memberCount int) *fixture {
 // runUntilSent returns the next version of each message that leaves, or nil after maxDeferralRounds.
 func (f *fixture) runUntilSent(waiting ...*message.Message) (sent []*message.Message) {
 	f.sentVersions = map[message.ID]*message.Message{}
-	for end := f.round + maxDeferralRounds; len(f.sentVersions) < len(waiting) && f.round < end; {
+	isUnsent := func(version *message.Message) bool { return f.sentVersions[version.ID()] == nil }
+	for end := f.round + maxDeferralRounds; slices.ContainsFunc(waiting, isUnsent) && f.round < end; {
 		if f.directory.isRunning && !f.Inbox.Chain.IsFresh(f.getTime().Local.Add(time.Second)) {
 			f.publishCheckpoint()
 		}

@@ -1,14 +1,12 @@
 package outbox_test
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"treecast/internal/format/roster"
-	"treecast/internal/testutil/knownbug"
 )
 
 // measureReturnGuess returns the share of broadcasts that colluders name among 1,000 members, with the upper end
@@ -49,9 +47,8 @@ func TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterALongOutage(t *testing.
 }
 
 func TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage(t *testing.T) {
-	var violation error
-	if share, upperBound := measureReturnGuess(t, 60, 10); upperBound > roster.MaxNamedShare {
-		violation = fmt.Errorf("%.1f%% of the senders are named", 100*share)
+	share, upperBound := measureReturnGuess(t, 60, 10)
+	if t.Logf("named %.4f (%.4f)", share, upperBound); upperBound > roster.MaxNamedShare {
+		t.Errorf("the upper bound exceeds %v", roster.MaxNamedShare)
 	}
-	knownbug.ExpectFailure(t, "short-outage-names-sender", violation)
 }

@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -18,7 +19,7 @@ const (
 	maxPublicPendingCount = 256
 	// maxQueuedRoundCount bounds the time to send them. It allows 50 bursts of 3 attempts.
 	maxQueuedRoundCount = 150
-	// maxReturnedCount more of each kind may have returned. That is 13 minutes of a feed while the directories are down.
+	// maxReturnedCount more of each kind may have returned or be deferred. That is 13 minutes of a feed while the directories are down.
 	maxReturnedCount = 1 << 14
 	// busyRetryDelay is suggested when the cause of busy has no known end.
 	busyRetryDelay = 2 * time.Second
@@ -48,7 +49,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := cmp.Or(outbox.checkDeferral(channel), outbox.checkCapacity(channel)); err != nil {
+	if err := cmp.Or(outbox.checkArrivalLimit(channel), outbox.checkCapacity(channel)); err != nil {
 		return Receipt{}, err
 	}
 	if submission.Seed != nil && channel.Last.Sequence == 0 {
@@ -76,7 +77,10 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.addEntry(&entry{Record: record, transmission: transmission{phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: outbox.conditions.AdmissionProbability}})
+	outbox.addEntry(&entry{Record: record, transmission: transmission{
+		phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: outbox.conditions.AdmissionProbability,
+		awaitsPredecessor: slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == record.Receipt.Tag && outbox.holdsSuccessors(e) }),
+	}})
 	outbox.RequestWrite()
 	return record.Receipt, nil
 }
@@ -183,7 +187,7 @@ func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 	for _, queued := range outbox.entries {
 		switch {
 		case queued.isFinal() || queued.IsPublic != isPublic:
-		case queued.phase == phaseReturned && returnedCount < maxReturnedCount:
+		case (queued.phase == phaseReturned || outbox.isDeferred(queued)) && returnedCount < maxReturnedCount:
 			returnedCount++
 		default:
 			queuedCount, attemptCount = queuedCount+1, attemptCount+outbox.getBurstSize(queued)

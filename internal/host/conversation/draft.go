@@ -68,7 +68,7 @@ func (log *Log) NewDraft(ctx context.Context, request Request, submission *outbo
 		return nil, newError(client.CodePayloadTooLarge, "the payload has %d bytes; the limit is %d for this %s", len(request.Text), maxSize, request.Kind)
 	}
 	err := draft.readInputs(ctx)
-	submission.Payload, submission.IsLinked = draft.buildIdentity(), true
+	submission.Payload, submission.IsLinked, submission.IsSigned = draft.buildIdentity(), true, draft.IsSigned
 	submission.EncodePayload = func(channel outbox.Channel) ([]byte, error) {
 		if err != nil {
 			return nil, err

@@ -176,14 +176,18 @@ func (checker *Checker) canBeForked(a, b int, excesses excesses) bool {
 }
 
 // checkAnswers checks that P5's answers are explicit and true.
-func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses excesses) {
-	var unanswered, stalled, overdue, unfinished, interrupted, invalid, expired, unreachable, refusedButDelivered finding
+func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses excesses, end time.Duration) {
+	// Under require_recovery, the simulator records which senders announce a deferral.
+	isDeferrable := checker.ListDeferrable(end)
+	var unanswered, deferred, stalled, overdue, unfinished, interrupted, invalid, expired, unreachable, refusedButDelivered finding
 	for number := range checker.broadcasts {
 		record, sender := &checker.broadcasts[number], checker.plan.Submissions[number].Sender
 		var found *finding
 		switch {
 		case record.outcome == outcomeUnanswered && checker.isInProgress(number):
 			found = &unanswered
+		case checker.isInProgress(number) && isDeferrable[number] && (!checker.plan.RequiresRecovery || record.deferredUntil > end-maxAnswerPause):
+			found = &deferred
 		case checker.isInProgress(number) && !checker.plan.AllowsPending:
 			found = &stalled
 		case checker.isInProgress(number):
@@ -214,6 +218,7 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses e
 	report.addViolation("P5", "valid submissions refused with an unexpected error", invalid)
 	report.addViolation("P5", "submissions that expired at a running sender", expired)
 	report.addViolation("P5", "submissions for which a running sender was unreachable", unreachable)
+	report.addOmission(deferred.count > 0, "P5", "%d broadcasts were still deferred after an outage of their sender", deferred.count)
 	report.addOmission(unfinished.count > 0, "P5", "%d broadcasts were still pending at a running sender", unfinished.count)
 	report.addOmission(interrupted.count > 0, "P5", "%d submissions have no final answer, because their sender stopped or lost its disk",
 		interrupted.count)

@@ -163,7 +163,7 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	checker.checkIntegrity(report)
 	checker.checkOrder(report, excesses)
 	report.StoredBroadcasts = checker.collectStoredBroadcasts(reaches)
-	checker.checkAnswers(report, reaches, excesses)
+	checker.checkAnswers(report, reaches, excesses, measurements.End)
 	checker.checkRecovery(report, reaches, excesses, measurements.End)
 	report.ColluderUptimes, report.rootCellCount = checker.listColluderUptimes(measurements.End), measurements.MaxSenderCopies
 	report.CheckSenderCopies(plan.Parameters, measurements.MaxMergedCopies)

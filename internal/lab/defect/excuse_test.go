@@ -100,6 +100,11 @@ func TestDeferralWithinTheHourOfSubmissionExtendsNoLimit(t *testing.T) {
 		func(core node.Core, _ node.Config) node.Core { return &falseDeferrer{Core: core} }, "pending at a running sender")
 }
 
+func TestDeferralWithoutAnOutageIsNotPermittedInALargeNetwork(t *testing.T) {
+	requireDetection(t, "require_recovery = true\nlarge_network_rules = true"+network,
+		func(core node.Core, _ node.Config) node.Core { return &falseDeferrer{Core: core} }, "pending at a running sender")
+}
+
 func TestRetentionExcusesNoFailureOfAYoungBroadcast(t *testing.T) {
 	requireDetection(t, "require_recovery = true\nretention = {max_age_s = 60}"+network, newReceiptEditor(failInsteadOfAccepting), "broadcasts that failed")
 }

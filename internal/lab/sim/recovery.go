@@ -3,11 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"treecast/internal/core/node"
 	"treecast/internal/format/message"
-	"treecast/internal/format/roster"
 	"treecast/internal/lab/scenario"
 )
 
@@ -52,14 +52,12 @@ func (peer *peer) findSymptom() string {
 	return ""
 }
 
-// getMaxDeferral returns the longest time for which a node may announce that it defers a
-// broadcast: an hour, or 7,200 hours divided by the members if that is more.
+// maxAwaitedSpread: a run awaits the deferrals after an outage if they are at most this long, as among 50,000 members. It awaits all that follow a passed hour.
+const maxAwaitedSpread = 10 * time.Minute
+
+// getMaxDeferral returns the longest time for which a node may announce that it defers a broadcast.
 func (simulation *simulation) getMaxDeferral() time.Duration {
-	memberCount := simulation.plan.PeerCount
-	if memberCount < roster.MinAnonymousMemberCount {
-		memberCount = simulation.plan.GetLargeNetworkSize()
-	}
-	return max(time.Hour, 7200*time.Hour/time.Duration(memberCount))
+	return max(time.Hour, simulation.checker.GetReturnSpread())
 }
 
 // findLastRestart returns the end of the latest kill of a sender, which the plan cannot time.
@@ -81,10 +79,11 @@ func (simulation *simulation) findDeadline(now time.Duration) time.Duration {
 	return deadline
 }
 
-// recordDeferrals reports whether any node defers a broadcast. Its warning counts only for a
-// broadcast that was submitted in an earlier hour, for the successors of that broadcast, and during the hold after the node's outage.
+// recordDeferrals reports whether the run awaits a deferred broadcast. A node's warning counts only for a broadcast that has met an
+// outage or was submitted in an earlier hour, for the successors of that broadcast, and during the hold after the node's outage.
 func (simulation *simulation) recordDeferrals(now time.Duration) (hasDeferral bool) {
 	isDeferral := func(warning node.Warning) bool { return warning.Code == "broadcast_deferred" }
+	listDeferrable := sync.OnceValue(func() []bool { return simulation.checker.ListDeferrable(now) })
 	for index := range simulation.peers {
 		checked := &simulation.peers[index]
 		if !checked.isRunning() || len(checked.application.open) == 0 {
@@ -99,9 +98,15 @@ func (simulation *simulation) recordDeferrals(now time.Duration) (hasDeferral bo
 		var staleChannels []int
 		for _, open := range checked.application.open {
 			channel := simulation.plan.Submissions[open.number].Channel
-			if isHeld || open.submittedHour < message.GetHour(status.Time.Network) || channel != scenario.None && slices.Contains(staleChannels, channel) {
+			// An hour that passes during a deferral does not prolong it.
+			hasPassedHour := open.submittedHour < message.GetHour(status.Time.Network.Add(checked.runningSince-now)) ||
+				open.submittedHour < message.GetHour(status.Time.Network) && !listDeferrable()[open.number]
+			if isHeld || hasPassedHour || channel != scenario.None && slices.Contains(staleChannels, channel) {
 				simulation.checker.RecordDeferral(open.number, now)
 				staleChannels, hasDeferral = append(staleChannels, channel), true
+			} else if listDeferrable()[open.number] {
+				simulation.checker.RecordDeferral(open.number, now)
+				hasDeferral = hasDeferral || simulation.checker.GetReturnSpread() <= maxAwaitedSpread
 			}
 		}
 	}

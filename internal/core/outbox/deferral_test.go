@@ -1,0 +1,136 @@
+package outbox_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/csprng"
+)
+
+// returnSpreadRounds is the longest deferral in a newLongLivedFixture, unless an hour has passed.
+const returnSpreadRounds = 648
+
+// restartAndAwaitDeferral offers no tree meanwhile.
+func (f *fixture) restartAndAwaitDeferral() {
+	f.restart()
+	for end := f.round + int(outbox.ComputeDeferralSpread(f.Roster)/time.Second) + 2*decisionRound; f.round < end; f.store() {
+		f.round++
+		f.Tick(f.getTime())
+	}
+}
+
+func TestReleaseAfterAShortOutageDoesNotShowWhenTheNodeReturned(t *testing.T) {
+	const sampleCount, resumeRound = 40, 6
+	f := newLongLivedFixture(t)
+	for name, interrupt := range outages {
+		var delays []int
+		for sample := range sampleCount {
+			f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
+			f.resetNetwork()
+			f.Tick(f.getTime())
+			sent := f.submit("")
+			interrupt(f, resumeRound)
+			delays = append(delays, f.measureDeferral(sent)...)
+		}
+		// The Kolmogorov-Smirnov distance from the uniform distribution, at a level of 1%.
+		slices.Sort(delays)
+		for index, delay := range delays {
+			if math.Abs(float64(delay)/returnSpreadRounds-float64(index)/sampleCount) > 1.63/math.Sqrt(sampleCount) {
+				t.Fatalf("%s: the delays are %v s; expected a uniform spread over %d s", name, delays, returnSpreadRounds)
+			}
+		}
+	}
+}
+
+func TestOutageDefersNothingInASmallNetworkOrIfNobodyCanSeeIt(t *testing.T) {
+	for name, interrupt := range outages {
+		fixturesByOutageRounds := map[int]*fixture{600: newFixture(t), 2: newLongLivedFixture(t)}
+		if name == "restart" {
+			delete(fixturesByOutageRounds, 2)
+		}
+		for outageRounds, f := range fixturesByOutageRounds {
+			f.Tick(f.getTime())
+			sent := f.submit("")
+			interrupt(f, outageRounds)
+			if delay := f.measureDeferral(sent)[0]; delay > decisionRound || f.HasDeferred() {
+				t.Errorf("%s for %d s: the broadcast waited for %d s", name, outageRounds, delay)
+			}
+		}
+	}
+}
+
+func TestDeferralRefusesNothingAndDelaysOnlyItsSuccessors(t *testing.T) {
+	f := newSizedRenewingFixture(t, 40_000)
+	passed := f.submit("a")
+	f.submitMany(outbox.Submission{Payload: tip}, 48)
+	named := f.submitMany(outbox.Submission{Payload: tip, Channel: "named", IsUnlimited: true}, 1)[0]
+	outages["restart"](f, 2*roundsPerHour)
+	f.Tick(f.getTime())
+	if delay := f.measureDeferral(named)[0]; delay > decisionRound {
+		t.Errorf("the unlimited channel waited for %d s", delay)
+	}
+	f.receive(named)
+	if f.runUntil(f.round + 30); !strings.Contains(f.GetDeferralWarning(), "within 60 minutes") {
+		t.Fatalf("the warning is %q", f.GetDeferralWarning())
+	}
+	successor, recent := f.submit("a"), f.submitMany(outbox.Submission{Payload: tip}, 40)
+	for _, sent := range recent {
+		f.runUntil(f.round + burstSize)
+		if f.receive(sent); len(f.attemptRounds[sent.ID()]) == 0 {
+			t.Fatal("a later broadcast is deferred too")
+		}
+	}
+	f.assertAttempts(passed)
+	f.assertAttempts(successor)
+	for _, sent := range f.runUntilSent(passed, successor) {
+		if sent == nil || sent.Hour() < startHour+2 || sent.HasPredecessor() && sent.PredecessorFingerprint().Hour < startHour+2 {
+			t.Fatal("a broadcast of the channel is not sent, or shows the passed hour")
+		}
+	}
+}
+
+func TestFlappingLinkDoesNotProlongADeferral(t *testing.T) {
+	f := newLongLivedFixture(t)
+	f.Tick(f.getTime())
+	sent := f.submit("")
+	for len(f.attemptRounds) == 0 && f.round < 3*returnSpreadRounds {
+		outages["partition"](f, f.round+5)
+		f.runUntil(f.round + 60)
+	}
+	if len(f.attemptRounds[sent.ID()]) == 0 {
+		t.Errorf("the broadcast has had no attempt in %d s", f.round)
+	}
+}
+
+func TestSignedQuestionDoesNotLeaveWithTheOtherDeferredBroadcasts(t *testing.T) {
+	const sampleCount = 20
+	f, closeCount := newLongLivedFixture(t), 0
+	for range sampleCount {
+		f.round = 0
+		f.resetNetwork()
+		anonymous, signed := f.submit(""), f.submitMany(outbox.Submission{Payload: tip, IsSigned: true}, 1)[0]
+		f.restart()
+		if delays := f.measureDeferral(anonymous, signed); max(delays[0], delays[1])-min(delays[0], delays[1]) < 20 {
+			closeCount++
+		}
+	}
+	if closeCount > sampleCount/4 {
+		t.Errorf("%d of %d pairs left within 20 s; expected about 6%%", closeCount, sampleCount)
+	}
+}
+
+func TestChannelPaysForEveryKindOfOutage(t *testing.T) {
+	for name, interrupt := range outages {
+		f := newAnonymousFixture(t)
+		f.deliver(false)
+		interrupt(f, f.round+150)
+		f.catchUp()
+		if f.submit("a"); f.getExtraBits(0) < 3 {
+			t.Errorf("%s: the channel has paid %v bits; expected 3", name, f.getExtraBits(0))
+		}
+	}
+}
