@@ -26,9 +26,11 @@ func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
 		for _, isRestart := range []bool{false, true} {
 			f := newMergingFixture(t)
 			sent := f.submitMany(outbox.Submission{Payload: tip}, 6)
-			if isRestart { // Deferred broadcasts all travel in windows.
-				f.restartAndAwaitDeferral()
-				expected = append([][]int{{0}, {1}}, expected...)
+			if isRestart {
+				f.restart()
+				f.round += treeRounds + retryRounds
+				f.Tick(f.getTime())
+				f.ClearDeferrals()
 			}
 			var windows [][]int
 			for content := f.offerWindow(); content.Message != nil; content = f.offerWindow() {

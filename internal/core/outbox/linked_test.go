@@ -6,6 +6,8 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
 )
 
 func TestCancelledBroadcastNeverLeaves(t *testing.T) {
@@ -64,14 +66,15 @@ func TestBroadcastThatALostStateHasSentIsNotCancellable(t *testing.T) {
 	}
 }
 
-// A deferral also causes a window, and only a large network has one.
 func TestLinkedBroadcastTravelsInAWindowAfterARestart(t *testing.T) {
 	for _, isLinked := range []bool{false, true} {
 		f := newFixture(t)
-		f.Roster.Parameters.MergeLayer = 1
+		f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, nil).Roster
 		f.stage(outbox.Submission{Payload: []byte("x"), IsLinked: isLinked})
 		f.store()
 		f.restart()
+		f.Tick(f.getTime())
+		f.ClearDeferrals()
 		var content relay.Content
 		for ; f.round < 200 && content.Message == nil; f.round++ {
 			f.Tick(f.getTime())

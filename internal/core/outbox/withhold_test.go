@@ -36,7 +36,10 @@ func TestRetriedOneShotBroadcastStaysInWindowsAfterARestart(t *testing.T) {
 	f.submit("")
 	f.runUntil(2 * acceptRound)
 	f.Roster.Parameters.MergeLayer = 1
-	f.restartAndAwaitDeferral()
+	f.restart()
+	f.round += treeRounds + retryRounds
+	f.Tick(f.getTime())
+	f.ClearDeferrals()
 	offer := f.buildOffer()
 	offer.MergedReleaseAt = offer.ReleaseAt
 	if content := f.TakeAttempt(offer); content.Message == nil || !content.IsMerged {
