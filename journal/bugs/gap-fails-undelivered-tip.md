@@ -6,20 +6,25 @@ First seen in a fault run with a history of 15 s. An independent campaign of ran
 
 **Cause.** The desk could not know whether the checkpoints below the floor listed its tips. It failed every tip that might have left, without another attempt.
 
-**Fix.** Such a tip is sent again while checkpoints arrive, because the directories list no ID twice. It is then listed, or [shown to be listed already](acceptance-after-the-history.md). It fails as unconfirmed only if the network ignores it:
-after 12 bursts without a return, or 2 minutes in the pool without a verdict. Bursts beyond the fault bound do not count, and those of an overload count less. `core/outbox/gap.go` has all of these rules.
+**Invariant.** A stored tip is sent until the chain gives its verdict. Silence decides nothing.
+
+**Fix.** Such a tip is sent again while checkpoints arrive, because the directories list no ID twice. It is then listed, or [shown to be listed already](acceptance-after-the-history.md). Two limits of a first fix are gone:
+
+- It failed the tip after 12 bursts without a return, or 2 minutes in the pool. An independent test lost tips that way on a link that drops large packets. Nodes pass a repeat on to the directories once the floor has passed it,
+  so every repeat gets a verdict within the history.
+- It renewed a tip that had left for only 4/3 of `message_lifetime_hours`, after which nodes drop its key. So a crash before a weekend failed it. A renewed version is now delivered only by its position, which leaves one way to deliver it twice:
+  an original that was delivered early and never listed. Nodes now keep the keys of those whatever their hour, up to the bound of that table. That also protects a tip of which the desk [cannot know that it has left](deferred-tip-expires-unsent.md).
 
 **A damaged checkpoint** was taken for such a gap and never searched again, which failed a listed tip. The outbox must not request it, because that would show a pending tip. So every node now reads its last 256 stored checkpoints
 at its start, and fetches those that are damaged. The outbox searches an older one again at each decision, in case the node has fetched it for another reason.
 
-**Tests.** `verdict_test.go` of the outbox.
+**Tests.** `verdict_test.go` of the outbox, and `TestUnlistedOriginalIsNotDeliveredAgainAfterItsKeyHasExpired` of the inbox.
 
-**Cost.** A tip that was delivered before the gap has further bursts, and each adds exposure.
+**Cost.** A tip that was delivered before the gap has further bursts, and each adds exposure, up to the limit of all retries. One whose listing is in an older damaged checkpoint stays pending until the floor has passed it, or a successor is replicated.
+After a flood, a node stores up to 65,536 keys for good instead of 57 hours.
 
-**What remains.** These tips still fail undelivered, and are reported as failed:
+**What remains.** These tips still fail undelivered, and are reported as failed. In the first two cases, a node could not tell a further version from a new tip, so sending one would break P2.
 
-- One whose 12 bursts after the gap are all lost, as on a link that drops large packets. An independent test showed that on real processes. Nodes now pass a repeat on to the directories, so only a damaged
-  checkpoint or a voided listing should still need that limit. Removing it for the other gaps has not been tried. Expected failure: `TestBroadcastWhoseCellsAreLostAfterAGapStaysPending`.
-- One that has left its desk, if the desk is then away for over 4/3 of `message_lifetime_hours`. Nodes may have delivered it early and dropped its key, so a renewal could be delivered twice.
-- One that a release before renewal has signed, once its hour closes. Its ID covers the hour.
+- One that has left its desk, if the desk is then away for over 4/3 of `message_lifetime_hours`, and an epoch loses listings or the index meanwhile. Neither the directories nor the nodes then have a record of a first delivery.
+- One that a release before renewal has signed, once its hour closes. Its ID covers the hour, nodes drop the keys of closed hours, and that release did not store whether the tip had left.
 - A successor of a tip that lies below the floor of a rebuilt index, or was missing at the import. Listing it would change the directories' state function, which all directories of an epoch must share.

@@ -23,4 +23,7 @@ Storing the drawn hold would have dated the tips' departure, and storing the out
 
 **Cost.** By calculation, such a tip waits 4.3 minutes on average among 50,000 desks, and 3.6 hours among 1,000. Small networks defer nothing. Colluders that can keep a desk unready for 3 s can delay its pending tips as long.
 
-**What remains.** A desk that loses only its cells does not notice that outage. Under a `message_lifetime_hours` below 15, the deferral among 1,000 desks is shortened so that it loses no tip.
+**What remains.** A desk that loses only its cells does not notice that outage.
+The draw is not stored, because it would date the tip's departure, so a desk that runs for a tenth of the interval sends in one of ten runs.
+
+**Upgrades and mass restarts.** They defer the tips that have not spread yet, which are those of a desk's last seconds. Exempting a restart of all nodes was rejected: a corrupt directory or a cut can make a desk's own outage look like one.

@@ -84,6 +84,7 @@ func (inbox *Inbox) applyRetention(pooledFrom Position) {
 
 // forgetUnlistedHours drops the keys of the hours that no version of a message can have which is listed from first on,
 // now or later. The keys tell the node what it has delivered, and are a relay's only way to find what it must serve.
+// The early keys stay, because the sender of an unlisted message renews it however long that takes.
 func (inbox *Inbox) forgetUnlistedHours(first chain.Position) {
 	head := inbox.Chain.Head()
 	firstHour := head.FirstOpenHour
@@ -105,6 +106,5 @@ func (inbox *Inbox) forgetUnlistedHours(first chain.Position) {
 		inbox.persistence.forgottenHour = hour
 		inbox.Log.ForgetHoursBefore(hour)
 		inbox.forgetMigratedGapsBefore(hour)
-		inbox.earlyKeys.deleteFunc(func(key EarlyKey) bool { return key.Fingerprint.Hour < hour })
 	}
 }

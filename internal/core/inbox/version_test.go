@@ -92,7 +92,9 @@ func TestUnlistedOriginalIsNotDeliveredAgainAfterItsKeyHasExpired(t *testing.T) 
 	d.runWithHeads(time.Minute)
 	d.list(renewed...)
 	d.add(renewed...)
-	expectSecondDelivery(t, d)
+	if d.log.GetMessage(0) != originals[0] || d.log.GetMessage(1) != nil || d.CountMissing() != 0 {
+		t.Errorf("the log has %d entries, and %d positions are missing; expected one delivery and none", d.log.End(), d.CountMissing())
+	}
 }
 
 func TestRenewalOfAListedMessageIsNotDeliveredAfterItsKeyHasExpired(t *testing.T) {

@@ -18,8 +18,7 @@ const (
 	// After promptRepeatCount repeats, each further one doubles the retry delay. Directories can thus draw
 	// no more trees from a sender than colluders that drop them (backoff.go).
 	promptRepeatCount = 2
-	// lastVerdictTimeout is how long a node that has resumed awaits the verdict on a message that it can no longer
-	// send, or whose listing may lie in a gap.
+	// lastVerdictTimeout is how long a node that has resumed awaits the verdict on a message that it can no longer send.
 	lastVerdictTimeout = 2 * time.Minute
 	// repeatDelay after a rejection's checkpoint, all nodes take offers of the message again.
 	repeatDelay = follower.EffectDelay + 5*time.Second
@@ -81,8 +80,8 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 		return // A failed read is no evidence, so a later Tick decides.
 	}
 	pending.decideAt, pending.recoveredDecideAt = now.Local.Add(roster.ToDuration(outbox.Roster.Parameters.RetryDelayMs)), clock.Never
-	if outbox.decideAfterGap(now.Local, pending, predecessor) {
-		return
+	if pending.hasGap() {
+		outbox.rescanDamaged()
 	}
 	if pending.phase == phaseReturned || !outbox.conditions.isReady() || !outbox.isScanned(pending.Search.Position) {
 		return
@@ -110,10 +109,7 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 
 // beginRepeat takes a broadcast from phaseDropped to phaseDue. It then has bursts until it returns again.
 func (outbox *Outbox) beginRepeat(dropped, predecessor *entry) {
-	dropped.repeatCount, dropped.ignoredRepeatCount, dropped.seriesCount = dropped.repeatCount+1, dropped.ignoredRepeatCount+1, 0
-	if dropped.rejection.reason != 0 || !outbox.mayBeIgnored(dropped) {
-		dropped.ignoredRepeatCount, dropped.unansweredCount = 0, 0
-	}
+	dropped.repeatCount, dropped.seriesCount = dropped.repeatCount+1, 0
 	if !dropped.IsPublic {
 		dropped.seriesCount = float64(max(dropped.repeatCount-promptRepeatCount, 0))
 	}
@@ -131,7 +127,7 @@ func (outbox *Outbox) awaitsImport(pending *entry) bool {
 func (outbox *Outbox) observeReturn(pending *entry) error {
 	switch {
 	case pending.Search.Result == SearchListed, outbox.Inbox.IsPooled(pending.Receipt.ID):
-		pending.phase, pending.unansweredCount = phaseReturned, 0
+		pending.phase = phaseReturned
 	case pending.phase == phaseReturned, pending.rejection.reason != 0:
 		pending.phase = phaseDropped
 	case pending.phase != phaseDropped && pending.repeatCount == 0:

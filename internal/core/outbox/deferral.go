@@ -78,7 +78,7 @@ func (outbox *Outbox) getDeferralSpread(now clock.Network, waiting *entry) time.
 	if outbox.hasPassedHour(waiting) {
 		spread = ComputeDeferralSpread(outbox.Roster)
 	}
-	if waiting.Message.IsRenewable() && (waiting.Renewal.IsUnsent || outbox.hasPassedHour(waiting)) {
+	if waiting.Message.IsRenewable() && (outbox.getLastHour(waiting) == unboundedHour || outbox.hasPassedHour(waiting)) {
 		return spread
 	}
 	return min(spread, max(sendableUntil.Sub(now)-expiryMargin, 0)/2)

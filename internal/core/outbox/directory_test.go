@@ -119,3 +119,13 @@ func (f *fixture) skipHistory() {
 	f.directory.header.Floor, f.directory.header.FloorTime = missed.Listed.End, missed.Time
 	f.fetchCheckpoints(f.signReplication())
 }
+
+// rebuildIndex starts an epoch whose index lacks a checkpoint that the node lacks too.
+func (f *fixture) rebuildIndex() {
+	f.skipHistory()
+	base := f.directory.header
+	base.IndexStart = base.Floor
+	f.signEpoch(base)
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	f.publishCheckpoint()
+}

@@ -63,8 +63,8 @@ func TestFailedWriteUndoesAnAcceptance(t *testing.T) {
 	}
 }
 
-// The nodes have delivered the message and dropped its early key, so none pools a repeat.
-func TestBroadcastWhoseListingAnEpochVoidsBelowTheFloorFails(t *testing.T) {
+// The node stands for any that has delivered the message and dropped its early key. Only through its pool can the repeat reach the directories.
+func TestBroadcastWhoseListingAnEpochVoidsBelowTheFloorIsListedAgain(t *testing.T) {
 	f := newFixture(t)
 	sent := f.submit("")
 	f.runUntil(burstSize)
@@ -78,7 +78,13 @@ func TestBroadcastWhoseListingAnEpochVoidsBelowTheFloorFails(t *testing.T) {
 		f.publishCheckpoint()
 		f.runUntil(f.round + 1)
 	}
-	f.assertState(sent, outbox.StateFailed)
+	f.assertState(sent, outbox.StatePending)
+	if f.receive(sent); !f.Inbox.IsPooled(sent.ID()) {
+		t.Fatal("the repeat is not pooled")
+	}
+	f.confirmSpread()
+	f.runWithCheckpoints(acceptRound)
+	f.assertState(sent, outbox.StateAccepted)
 }
 
 func TestClosureErasesTheTagOfFinalBroadcastsAndKeepsTheirKeys(t *testing.T) {
@@ -119,8 +125,7 @@ func TestBroadcastThatBecomesFinalAfterItsChannelsClosureKeepsNoTag(t *testing.T
 		f.store()
 		if f.restart(); expected == outbox.StateFailed {
 			f.runUntil(decisionRound)
-			f.skipHistory()
-			f.runWithCheckpoints(200)
+			f.rejectMessage(pending, chain.ReasonSequenceTaken)
 		} else {
 			f.receive(pending)
 			if f.confirmSpread(); expected == outbox.StateListed {

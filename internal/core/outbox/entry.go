@@ -49,13 +49,6 @@ type transmission struct {
 	phase      phase
 	decideAt   clock.Local
 	acceptance acceptanceTimer
-	// verdictDueAt is 0 unless the message is pooled after a gap, while the directories run.
-	verdictDueAt clock.Local
-
-	// unansweredCount is the bursts since the message last returned, while it may have been listed already (gap.go).
-	unansweredCount float64
-	// ignoredRepeatCount is the repeats in a row, meanwhile, that followed no verdict.
-	ignoredRepeatCount int
 
 	burst      burst
 	burstCount int

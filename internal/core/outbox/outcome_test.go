@@ -20,12 +20,14 @@ func (f *fixture) submitAndReturn(channel string) *message.Message {
 	return sent
 }
 
-// failInGap returns a broadcast that has failed because its listing may lie below the floor, and its repeats get no verdict.
+// failInGap returns a broadcast that has failed because a rebuilt index may lack its listing, and its hour has closed.
 func (f *fixture) failInGap(channel string) *message.Message {
 	f.t.Helper()
 	sent := f.submit(channel)
 	f.runUntil(f.round + burstSize)
-	f.skipHistory()
+	f.directory.header.FirstOpenHour = sent.Hour() + f.Inbox.GetRenewalSpan() + 1
+	f.round = int(f.directory.header.FirstOpenHour-startHour) * roundsPerHour
+	f.rebuildIndex()
 	f.runWithCheckpoints(200)
 	f.assertState(sent, outbox.StateFailed)
 	return sent
@@ -203,7 +205,10 @@ func TestOrphanIsRepeatedOnlyIfItIsNotListedWithItsPredecessor(t *testing.T) {
 func TestBroadcastFailsOnlyOnceTheChainHasClosedItsLastHour(t *testing.T) {
 	f := newFixture(t)
 	sent := f.submitMany(nextInChannel, 2)
+	f.runUntil(2 * burstSize)
+	f.rebuildIndex() // Otherwise every hour can be renewed.
 	f.runUntil(5 * roundsPerHour)
+	f.directory.isRunning = true
 	if f.assertState(sent[0], outbox.StatePending); f.runUntilSent(sent...)[0] == nil {
 		t.Error("the broadcast is not sent although its hour is open")
 	}
@@ -627,7 +632,7 @@ func TestBroadcastIsOnlyListedIfTheFloorPassesItWithinTheEffectDelay(t *testing.
 }
 
 // Nodes with the same gap pool the message below their bar, and drop it after a minute.
-func TestBroadcastThatKeepsLeavingThePoolAfterAGapFails(t *testing.T) {
+func TestBroadcastThatKeepsLeavingThePoolAfterAGapAwaitsItsVerdict(t *testing.T) {
 	f := newFixture(t)
 	sent := f.submit("")
 	f.restart()
@@ -639,28 +644,27 @@ func TestBroadcastThatKeepsLeavingThePoolAfterAGapFails(t *testing.T) {
 			f.receive(sent)
 		}
 	}
-	f.assertState(sent, outbox.StateFailed)
+	f.assertAwaitsVerdict(sent)
 }
 
-func TestChannelOutlastsAFailureInAGapIfASuccessorIsPending(t *testing.T) {
-	for _, isListedInGap := range []bool{true, false} {
+func TestChannelOutlastsAGapIfASuccessorIsPending(t *testing.T) {
+	for isListedInGap, expected := range map[bool]outbox.State{true: outbox.StateListed, false: outbox.StateAccepted} {
 		f := newFixture(t)
 		feed := outbox.Submission{Payload: tip, Channel: "a", IsUnlimited: true}
 		f.assertAcceptedOnReturn(f.submitMany(feed, 1)[0])
-		failed := f.submitMany(feed, 1)[0]
+		missed := f.submitMany(feed, 1)[0]
 		f.runUntil(f.round + burstSize)
 		successor := f.submitMany(feed, 1)[0]
 		if f.restart(); isListedInGap {
-			f.signCheckpoint(failed)
+			f.signCheckpoint(missed)
 		}
 		f.skipHistory()
 		f.receive(successor)
-		for end := f.round + 300; f.finalRounds[failed.ID()] == 0 && f.round < end; {
-			f.runWithCheckpoints(1)
-		}
-		f.assertState(failed, outbox.StateFailed)
-		f.publishCheckpoint(failed)
+		f.runWithCheckpoints(300)
+		f.assertState(missed, outbox.StatePending)
+		f.publishCheckpoint(missed)
 		f.assertAcceptedOnReturn(successor)
+		f.assertState(missed, expected)
 		f.assertContinuesAfter(successor)
 	}
 }

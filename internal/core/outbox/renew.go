@@ -19,6 +19,9 @@ const coverPeriod = 256
 // expiryMargin is the least lifetime with which a renewable message leaves, so that it reaches every node in time.
 const expiryMargin = 10 * time.Minute
 
+// unboundedHour is the last hour of a message that can be renewed however long it waits.
+const unboundedHour = message.Hour(math.MaxUint32)
+
 // Renewal is what the renewal of a message needs.
 type Renewal struct {
 	Key message.ChannelKey
@@ -68,16 +71,17 @@ func (outbox *Outbox) getFirstHour() message.Hour {
 	return max(message.GetHour(outbox.readyAt.Network), outbox.Inbox.Chain.Head().FirstOpenHour)
 }
 
-// getLastHour returns the latest hour for which pending can be renewed. Nodes keep a key only that long,
-// which does not bind a message that has never left.
+// getLastHour returns the latest hour for which pending can be renewed. A renewed version is delivered only if it is listed, so the
+// directories' index prevents a second delivery. Where that may lack the first listing, only the nodes' keys do, which expire.
 func (outbox *Outbox) getLastHour(pending *entry) message.Hour {
 	switch {
 	case pending.Renewal.IsUnsent:
-		return math.MaxUint32
 	case pending.ArrivalCount >= maxArrivalCount:
 		return pending.Renewal.FirstHour + outbox.getLifetime()
+	case outbox.mayHaveUnindexedListing(pending):
+		return pending.Renewal.FirstHour + outbox.Inbox.GetRenewalSpan()
 	}
-	return pending.Renewal.FirstHour + outbox.Inbox.GetRenewalSpan()
+	return unboundedHour
 }
 
 // needsRenewal reports whether the present version of pending must not leave any more.

@@ -193,7 +193,7 @@ func TestFewNewMessagesLookRenewedAndASuccessorFollowsAPendingPredecessor(t *tes
 	}
 }
 
-func TestBroadcastThatIsRenewedAfterAGapFailsIfIgnoredDespiteARestart(t *testing.T) {
+func TestBroadcastThatIsRenewedAfterAGapAwaitsItsVerdictDespiteARestart(t *testing.T) {
 	f := newRenewingFixture(t)
 	waiting := f.submit("")
 	outages["restart"](f, 8*roundsPerHour)
@@ -203,7 +203,7 @@ func TestBroadcastThatIsRenewedAfterAGapFailsIfIgnoredDespiteARestart(t *testing
 	f.restart()
 	f.runUntilSent(waiting)
 	f.runWithCheckpoints(200)
-	f.assertState(waiting, outbox.StateFailed)
+	f.assertAwaitsVerdict(waiting)
 }
 
 // newRenewingFixtureWithShortDeferral has a deferral of at most an hour.
@@ -239,7 +239,8 @@ func TestDeferralIsNotShortenedBeforeTheLastRenewableHourEnds(t *testing.T) {
 		f.runUntil(burstSize)
 		clear(f.attemptRounds)
 		outages["restart"](f, int(f.Inbox.GetRenewalSpan()+1)*roundsPerHour-10*60)
-		f.runUntil(f.round + roundsPerHour)
+		f.rebuildIndex()
+		f.runWithCheckpoints(roundsPerHour)
 		f.directory.header.FirstOpenHour = message.GetHour(f.getTime().Network)
 		f.confirmSpread()
 		f.runUntil(f.round + acceptRound)
@@ -313,8 +314,7 @@ func TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited(t *testing.T) {
 	}
 }
 
-// Only the nodes with the same gap pool a message that is listed there, so it never reaches a directory.
-func TestBroadcastThatIsPooledAfterAGapFailsOnlyIfRunningDirectoriesIgnoreIt(t *testing.T) {
+func TestBroadcastThatIsPooledAfterAGapAwaitsItsVerdict(t *testing.T) {
 	f := newRenewingFixture(t)
 	waiting := f.submit("")
 	outages["restart"](f, 8*roundsPerHour)
@@ -333,10 +333,10 @@ func TestBroadcastThatIsPooledAfterAGapFailsOnlyIfRunningDirectoriesIgnoreIt(t *
 	runDirectory(100)
 	f.assertState(waiting, outbox.StatePending)
 	runDirectory(30)
-	f.assertState(waiting, outbox.StateFailed)
+	f.assertAwaitsVerdict(waiting)
 }
 
-func TestBroadcastThatIsRenewedBeforeItsGapIsKnownFailsIfIgnored(t *testing.T) {
+func TestBroadcastThatIsRenewedBeforeItsGapIsKnownAwaitsItsVerdict(t *testing.T) {
 	f := newRenewingFixture(t)
 	waiting := f.submit("")
 	missed := f.signCheckpoint(waiting) // The desk has crashed between its cell and the next write.
@@ -348,5 +348,5 @@ func TestBroadcastThatIsRenewedBeforeItsGapIsKnownFailsIfIgnored(t *testing.T) {
 	f.directory.isRunning = true
 	f.runUntilSent(waiting)
 	f.runWithCheckpoints(200)
-	f.assertState(waiting, outbox.StateFailed)
+	f.assertAwaitsVerdict(waiting)
 }

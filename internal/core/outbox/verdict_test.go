@@ -1,7 +1,6 @@
 package outbox_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -11,12 +10,14 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/lab/memorylog"
-	"treecast/internal/testutil/knownbug"
 )
+
+// maxSilentRoundCount is the longest time between two bursts.
+const maxSilentRoundCount = 310
 
 // Enforcement drops the message from all pools once. The trees of its repeat are then lost, as when leaves shed load.
 func TestRepeatLastsUntilItsMessageReturns(t *testing.T) {
-	const roundCount, maxSilentRoundCount = 3000, 310
+	const roundCount = 3000
 	f := newFixture(t)
 	sent := f.submitAndReturn("")
 	f.enforceTokens(2)
@@ -40,7 +41,18 @@ func TestBroadcastWhoseTreesWereLostBeforeAGapIsSentAgain(t *testing.T) {
 	f.assertAcceptedOnReturn(sent...)
 }
 
-func TestBroadcastWithAGapFailsOnlyAfterBurstsThatTheNetworkCouldHaveAnswered(t *testing.T) {
+// assertAwaitsVerdict checks that sent is pending, and that the directories' verdict on it ends that.
+func (f *fixture) assertAwaitsVerdict(sent *message.Message) {
+	f.t.Helper()
+	f.assertState(sent, outbox.StatePending)
+	f.rejectMessage(sent, chain.ReasonListed)
+	for end := f.round + 2*maxSilentRoundCount; f.finalRounds[sent.ID()] == 0 && f.round < end; {
+		f.runWithCheckpoints(1)
+	}
+	f.assertState(sent, outbox.StateListed)
+}
+
+func TestBroadcastWithAGapIsSentUntilItsVerdict(t *testing.T) {
 	shedding, beyondBound := ready, ready
 	shedding.AdmissionProbability, shedding.FloorProbability, beyondBound.IsBeyondFaultBound = 0.01, 1, true
 	for name, run := range map[string]func(f *fixture){
@@ -55,11 +67,12 @@ func TestBroadcastWithAGapFailsOnlyAfterBurstsThatTheNetworkCouldHaveAnswered(t 
 		f.skipHistory()
 		run(f)
 		f.SetConditions(ready)
-		f.runWithCheckpoints(retryRounds)
-		f.assertState(sent, outbox.StatePending)
 		f.runWithCheckpoints(roundsPerHour)
-		if f.assertState(sent, outbox.StateFailed); f.stored.Records[0].Message != nil {
-			t.Error("the failed message is still stored")
+		if lastRound := slices.Max(f.attemptRounds[sent.ID()]); f.round-lastRound > maxSilentRoundCount {
+			t.Errorf("the last attempt was in round %d of %d", lastRound, f.round)
+		}
+		if f.assertAwaitsVerdict(sent); f.stored.Records[0].Message != nil {
+			t.Error("the listed message is still stored")
 		}
 	}
 }
@@ -280,11 +293,39 @@ func TestBroadcastWhoseCellsAreLostAfterAGapStaysPending(t *testing.T) {
 	f.runUntil(burstSize)
 	f.skipHistory()
 	f.runWithCheckpoints(600)
-	var violation error
-	if receipt, _ := f.GetReceipt(sent.ID()); receipt.State == outbox.StateFailed {
-		violation = fmt.Errorf("it has failed after %d lost attempts", len(f.attemptRounds[sent.ID()]))
-	} else {
-		f.assertAcceptedOnReturn(sent)
+	f.assertState(sent, outbox.StatePending)
+	f.assertAcceptedOnReturn(sent)
+}
+
+func TestBroadcastThatHasLeftIsSentHoweverLongItsDeskWasAway(t *testing.T) {
+	for _, hasOldRebuild := range []bool{false, true} {
+		for name, f := range map[string]*fixture{"small network": newFixture(t), "large network": newRenewingFixtureWithShortDeferral(t)} {
+			t.Logf("%s, index rebuilt before the submission: %t", name, hasOldRebuild)
+			if hasOldRebuild {
+				f.rebuildIndex()
+				f.runWithCheckpoints(10)
+			}
+			waiting := []*message.Message{f.submit(""), f.submit("a"), f.submit("a")}
+			f.runUntilSent(waiting...)
+			outages["restart"](f, 1000*roundsPerHour)
+			f.directory.header.FirstOpenHour, f.directory.isRunning = startHour+990, true
+			f.skipHistory()
+			sent := f.runUntilSent(waiting...)
+			f.assertRenewed(sent...)
+			f.assertAcceptedOnReturn(sent...)
+		}
 	}
-	knownbug.ExpectFailure(t, "gap-fails-undelivered-tip", violation)
+}
+
+// The directories could list it again, and nodes that have dropped its key would deliver it twice.
+func TestBroadcastThatARebuiltIndexMayLackIsNotRenewedAfterItsKeysHaveExpired(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(burstSize)
+	outages["restart"](f, 1000*roundsPerHour)
+	f.directory.header.FirstOpenHour = startHour + 990
+	f.rebuildIndex()
+	f.runWithCheckpoints(300)
+	f.assertState(sent, outbox.StateFailed)
+	f.assertAttempts(sent, 1, 2)
 }
