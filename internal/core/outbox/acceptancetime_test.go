@@ -1,36 +1,34 @@
 package outbox_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"treecast/internal/core/follower"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/chain"
-	"treecast/internal/testutil/knownbug"
 )
 
 func TestAcceptanceAwaitsItsMomentWhileTheTimeIsUnconfirmed(t *testing.T) {
-	f := newFixture(t)
-	sent := f.submitAndReturn("")
-	f.confirmSpread()
-	f.SetConditions(outbox.Conditions{NotReadyReason: "the clock is unsynchronized"})
-	// The node's time is ahead by the delay after which all other nodes accept.
-	now := f.getTime()
-	now.Network = now.Network.Add(follower.EffectDelay)
-	for range 2 {
-		now.Local, now.Network = now.Local.Add(time.Second/2), now.Network.Add(time.Second/2)
-		f.Tick(now)
-		if f.TakeWrite(now.Local) != nil {
-			f.HandleWritten(now.Local, true)
+	for _, conditions := range []outbox.Conditions{{NotReadyReason: "the clock is unsynchronized"}, {IsTimeUnconfirmed: true}} {
+		for _, f := range []*fixture{newFixture(t), newAnonymousFixture(t)} {
+			sent := f.submitAndReturn("")
+			f.confirmSpread()
+			f.SetConditions(conditions)
+			// The node's time is ahead by the delay after which all other nodes accept.
+			now, elapsed := f.getTime(), time.Duration(0)
+			now.Network = now.Network.Add(follower.EffectDelay)
+			for receipt, _ := f.GetReceipt(sent.ID()); receipt.State == outbox.StatePending && elapsed < time.Minute; receipt, _ = f.GetReceipt(sent.ID()) {
+				now.Local, now.Network, elapsed = now.Local.Add(time.Second/2), now.Network.Add(time.Second/2), elapsed+time.Second/2
+				if f.Tick(now); f.TakeWrite(now.Local) != nil {
+					f.HandleWritten(now.Local, true)
+				}
+			}
+			if f.assertState(sent, outbox.StateAccepted); elapsed < follower.EffectDelay {
+				t.Errorf("with %+v, the broadcast is accepted %v after its replication; expected 2 s or more", conditions, elapsed)
+			}
 		}
 	}
-	var violation error
-	if receipt, _ := f.GetReceipt(sent.ID()); receipt.State == outbox.StateAccepted {
-		violation = errors.New("the broadcast is accepted 1 s after its replication; expected 2 s")
-	}
-	knownbug.ExpectFailure(t, "unconfirmed-time-hastens-acceptance", violation)
 }
 
 func TestFloorOfAnEarlierEpochDecidesNoBroadcast(t *testing.T) {
