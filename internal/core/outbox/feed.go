@@ -1,13 +1,15 @@
 package outbox
 
 import (
+	"cmp"
+
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
 // A public channel is a feed. Its messages enter gossip at this node, so the neighbors know
-// the sender. It shares no tree, queue or token with the node's other broadcasts, because any
+// the sender. It shares no tree, queue or saved token with the node's other broadcasts, because any
 // delay or refusal that one caused the other would link them (journal/busy-desks.md).
 
 // TakeReleases returns the public messages to hand to gossip. It does so once per round,
@@ -20,12 +22,22 @@ func (outbox *Outbox) TakeReleases(now clock.Instant) (released []*message.Messa
 	outbox.releasedRound = round
 	outbox.feedLimiter.advanceRound(outbox.conditions, &outbox.Roster.Parameters)
 	for _, due := range outbox.entries {
-		if due.IsPublic && outbox.isSendable(due) && !outbox.conditions.areTokensRequired() && outbox.feedLimiter.admitRelease() {
+		if due.IsPublic && outbox.isSendable(due) && outbox.prepareRelease(due) {
 			outbox.startBurst(due, 0)
 			outbox.scheduleDecision(due, now.Local)
 			outbox.markSent(now.Local, due)
-			released = append(released, due.Message)
+			released = append(released, due.getContent())
 		}
 	}
 	return released
+}
+
+// prepareRelease is prepareToken for a public message. Without tokens, feedLimiter sets the rate.
+func (outbox *Outbox) prepareRelease(due *entry) bool {
+	if due.hasTokenBurst = false; !outbox.conditions.areTokensRequired() {
+		return outbox.feedLimiter.admitRelease()
+	}
+	due.withToken = outbox.Wallet.AttachPublicToken(cmp.Or(due.withToken, due.Message))
+	due.hasTokenBurst = due.withToken != nil
+	return due.hasTokenBurst
 }

@@ -3,12 +3,15 @@ package outbox_test
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/token"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/fasttoken"
 	"treecast/internal/testutil/rostertest"
 )
@@ -66,4 +69,37 @@ func TestListedMessageNeedsNoToken(t *testing.T) {
 	f.enforceTokens(1)
 	f.runUntil(50)
 	f.assertAttempts(sent, 1, 2)
+}
+
+// receiveTokenBatch answers the wallet's next request in a flood.
+func (f *fixture) receiveTokenBatch() {
+	now := f.getTime().Local.Add(time.Duration(f.round) * time.Hour) // No request is too early.
+	request := f.Wallet.TakeRequest(now, true)
+	signed, _ := fasttoken.Scheme{}.StartSigning(&f.Roster.TokenKey, &request.Blocks)()
+	f.Wallet.HandleReply(&wire.TokenBatch{Nonce: request.Nonce, Blocks: *signed})
+}
+
+func TestStoredPublicBroadcastsLeaveDuringAFloodWhateverTheDeskHasSpent(t *testing.T) {
+	for _, savedCount := range []int{0, 20} {
+		f := newFixture(t)
+		f.Roster = rostertest.NewRosterWithTokens(t, 4, fasttoken.NewKey(1), func(*roster.Parameters) {})
+		stored := f.submitMany(inFeed, 6)
+		f.startFlood(savedCount, true)
+		var releaseCounts []int
+		for range 3 {
+			f.runUntil(f.round + 1)
+			released := f.TakeReleases(f.getTime())
+			for _, sent := range released {
+				if !sent.HasToken() || sent.ID() != stored[0].ID() {
+					t.Fatalf("sequence %d is released; expected %d, with a token", sent.Sequence(), stored[0].Sequence())
+				}
+				stored = stored[1:]
+			}
+			releaseCounts = append(releaseCounts, len(released))
+			f.receiveTokenBatch()
+		}
+		if expected := []int{0, 4, 2}; !slices.Equal(releaseCounts, expected) || f.Wallet.CountTokens() != savedCount+4+4+8 {
+			t.Errorf("with %d saved tokens, %v messages are released and %d tokens remain; expected %v and 16 more", savedCount, releaseCounts, f.Wallet.CountTokens(), expected)
+		}
+	}
 }

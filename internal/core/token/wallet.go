@@ -30,6 +30,10 @@ type Wallet struct {
 	members *roster.Roster
 	random  csprng.Source
 	stock   []Unspent // oldest first
+	// publicStock is for public messages. It takes half of the next batch if isPublicStockDue, and nothing of
+	// stock, so that the times of those messages do not show what the member has spent on others.
+	publicStock      []Unspent
+	isPublicStockDue bool
 	// receivedCount is the tokens received under the present key, and dueCount those
 	// still to be requested.
 	receivedCount, dueCount int
@@ -129,7 +133,12 @@ func (wallet *Wallet) HandleReply(reply *wire.TokenBatch) {
 	}
 	// Spending a batch that most relays were denied would mark this member as one that the issuer has chosen.
 	if wallet.receivedCount < StockSize || !wallet.reports.haveMostWaitedLonger(wallet.polledAt.Sub(wallet.stockedAt)) {
-		wallet.stock, wallet.stockedAt = append(wallet.stock, received...), wallet.polledAt
+		publicCount := 0
+		if wallet.isPublicStockDue {
+			publicCount, wallet.isPublicStockDue = len(received)/2, false
+		}
+		wallet.publicStock = append(wallet.publicStock, received[:publicCount]...)
+		wallet.stock, wallet.stockedAt = append(wallet.stock, received[publicCount:]...), wallet.polledAt
 	}
 	wallet.stock = slices.Delete(wallet.stock, 0, max(len(wallet.stock)-StockSize, 0))
 	wallet.receivedCount, wallet.dueCount = wallet.receivedCount+len(received), wallet.dueCount-len(received)
@@ -143,20 +152,33 @@ func (wallet *Wallet) HasReceived() bool { return wallet.receivedCount > 0 }
 func (wallet *Wallet) CountTokens() int { return len(wallet.stock) }
 
 // TakeToken removes a token from the stock, which must not be empty.
-func (wallet *Wallet) TakeToken() Unspent {
-	taken := wallet.stock[0]
-	wallet.stock = slices.Delete(wallet.stock, 0, 1)
+func (wallet *Wallet) TakeToken() Unspent { return takeOldest(&wallet.stock) }
+
+func takeOldest(stock *[]Unspent) Unspent {
+	taken := (*stock)[0]
+	*stock = slices.Delete(*stock, 0, 1)
 	return taken
 }
 
 // AttachToken returns own with a token that is valid under the present key: the one
 // that it has, or one from the stock. It returns nil if there is neither.
 func (wallet *Wallet) AttachToken(own *message.Message) *message.Message {
+	return wallet.attachFrom(&wallet.stock, own)
+}
+
+// AttachPublicToken is AttachToken for a message whose sender is public. If it returns nil, the next batch has tokens for such messages.
+func (wallet *Wallet) AttachPublicToken(own *message.Message) *message.Message {
+	withToken := wallet.attachFrom(&wallet.publicStock, own)
+	wallet.isPublicStockDue = wallet.isPublicStockDue || withToken == nil
+	return withToken
+}
+
+func (wallet *Wallet) attachFrom(stock *[]Unspent, own *message.Message) *message.Message {
 	if own.HasToken() && wallet.scheme.Verify(&wallet.members.TokenKey, own.Token(), own.ID()) {
 		return own
 	}
-	if len(wallet.stock) == 0 {
+	if len(*stock) == 0 {
 		return nil
 	}
-	return own.WithToken(wallet.scheme.Spend(wallet.TakeToken(), own.ID()))
+	return own.WithToken(wallet.scheme.Spend(takeOldest(stock), own.ID()))
 }
