@@ -1,9 +1,11 @@
-# Open: without directories, one feed takes its desk beyond its memory
+# Without directories, one feed took its desk beyond its memory
 
 Found by an independent test of the core, on real processes: 20 tips/s of 4,096 bytes for 4 minutes took the sender to 212 MiB, and it wrote 223 MB/s.
 
-**Cause.** Each write encodes the whole outbox, and 16,384 returned tips may be pending, without a bound on their bytes.
+**Cause.** Each write encodes the whole outbox, and 16,384 returned tips could be pending, without a bound on their bytes. The later limit of 4,096 tips that await the directories left 205 MiB.
 
-**Narrowed.** A channel now gets a busy answer once 4,096 tips await the directories. The same run then used 205 MiB, and ended with 19 MB/s, because the outbox is written once a second.
+**Fix.** A node answers busy once its pending messages have 4 MiB. Public and other tips are counted apart, so that a refusal of one kind shows nothing of the other.
 
-**What is left to try.** Bound the pending bytes, or keep public tips, which need no erasure, in a file that is only appended to. No test covers this.
+**Test.** `TestBytesOfReturnedBroadcastsAreBoundedForEachKind`.
+
+**Cost.** While the directories are down, a desk takes about 1,000 tips of the largest size of each kind, instead of 4,096 in a channel and 16,384 single ones.

@@ -91,3 +91,22 @@ func TestLongBurstsShortenTheQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestBytesOfReturnedBroadcastsAreBoundedForEachKind(t *testing.T) {
+	const maxSize = 4 << 20
+	f, payload := newFixture(t), make([]byte, message.MaxPayloadSize)
+	for _, submission := range []outbox.Submission{{Payload: payload, Channel: "feed", IsPublic: true}, {Payload: payload}} {
+		size := 0
+		for count := f.fillQueue(submission); count > 0 && size < 2*maxSize; count = f.fillQueue(submission) {
+			f.store()
+			for _, record := range f.stored.Records[len(f.stored.Records)-count:] {
+				f.receive(record.Message)
+				size += len(record.Message.Bytes())
+			}
+			f.runUntil(f.round + 1)
+		}
+		if size < maxSize || size > maxSize+2*message.MaxPayloadSize {
+			t.Errorf("with IsPublic %t, %d bytes are pending at the first busy answer; expected %d", submission.IsPublic, size, maxSize)
+		}
+	}
+}

@@ -19,8 +19,10 @@ const (
 	maxPublicPendingCount = 256
 	// maxQueuedRoundCount bounds the time to send them. It allows 50 bursts of 3 attempts.
 	maxQueuedRoundCount = 150
-	// maxReturnedCount more of each kind may have returned or be deferred. That is 13 minutes of a feed while the directories are down.
+	// maxReturnedCount more of each kind may have returned or be deferred.
 	maxReturnedCount = 1 << 14
+	// maxPendingSize bounds the bytes of the pending messages of each kind, because each write encodes all of them.
+	maxPendingSize = 4 << 20
 	// busyRetryDelay is suggested when the cause of busy has no known end.
 	busyRetryDelay = 2 * time.Second
 	// maxStartDuration covers an ordinary start with its check of the channels. It bounds the wait of a
@@ -183,15 +185,20 @@ func (outbox *Outbox) newUnreadyError(reason string) error {
 
 // isQueueFull counts public and other broadcasts apart, so that a refusal of one kind shows nothing of the other.
 func (outbox *Outbox) isQueueFull(isPublic bool) bool {
-	queuedCount, attemptCount, returnedCount := 0, 0, 0
+	queuedCount, attemptCount, returnedCount, pendingSize := 0, 0, 0, 0
 	for _, queued := range outbox.entries {
-		switch {
-		case queued.isFinal() || queued.IsPublic != isPublic:
-		case (queued.phase == phaseReturned || outbox.isDeferred(queued)) && returnedCount < maxReturnedCount:
+		if queued.isFinal() || queued.IsPublic != isPublic {
+			continue
+		}
+		pendingSize += len(queued.Message.Bytes())
+		if (queued.phase == phaseReturned || outbox.isDeferred(queued)) && returnedCount < maxReturnedCount {
 			returnedCount++
-		default:
+		} else {
 			queuedCount, attemptCount = queuedCount+1, attemptCount+outbox.getBurstSize(queued)
 		}
+	}
+	if pendingSize >= maxPendingSize {
+		return true
 	}
 	if isPublic {
 		return queuedCount >= maxPublicPendingCount
