@@ -110,7 +110,6 @@ From reading, unless a run is named:
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
 - A sender's `FindLogged` may read a cold disk inside the core, at a public retry deadline.
 - Any member can replay tips below the floor into every pool, at the cost of a new tip.
-- If a start's first write of the outbox fails, the file still says that the stop was clean, which might permit a false cancellation after a crash.
 - A postponed `rotate directory` prints that it has created a key. An undo keeps a thief's huge `history_mib`, and UPnP stays on a service that disconnects later.
 - `appoint` during a single directory's restart rebuilt the index without waiting, in one run. With 6 of 10 relays running, it took 38 s or more.
 - A delay of 5 ms per read of `directory.db` nearly halted the chain at 40 tips/s, while all four directories were `live`.

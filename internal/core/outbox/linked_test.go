@@ -87,3 +87,24 @@ func TestLinkedBroadcastTravelsInAWindowAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestBroadcastThatHasLeftIsNotCancellableAfterFailedWritesAndACrash(t *testing.T) {
+	f := newFixture(t)
+	pending, hasLeft := f.submit(""), false
+	f.stored.IsFromCleanStop = true
+	f.restart()
+	for range 2 * decisionRound {
+		f.round++
+		f.Tick(f.getTime())
+		hasLeft = hasLeft || f.TakeAttempt(f.buildOffer()).Message != nil
+		f.failWrite()
+	}
+	f.restart()
+	f.round += decisionRound
+	if f.Tick(f.getTime()); hasLeft && f.CancelBroadcast(pending.ID()) == nil {
+		t.Fatal("the broadcast is cancelled although it has left")
+	}
+	if f.runUntilSent(pending)[0] == nil {
+		t.Error("the broadcast is not sent once a write succeeds")
+	}
+}

@@ -20,6 +20,8 @@ type writer struct {
 	intervalIndex int64
 	// stored is what a failed write returns the channels to.
 	stored channelTable
+	// isCleanStopStored: the stored snapshot has IsFromCleanStop, so a restart would trust its Record.IsCancellable.
+	isCleanStopStored bool
 	// closures await the next write.
 	closures      []stagedClosure
 	lastClosureID ClosureID
@@ -107,7 +109,7 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 		return
 	}
 	if isStored {
-		w.stored = w.outstanding.channelTable
+		w.stored, w.isCleanStopStored = w.outstanding.channelTable, false
 		outbox.confirmRenewals(w.outstanding.snapshot)
 		for _, stored := range w.outstanding.storing {
 			stored.Receipt.State = StatePending
