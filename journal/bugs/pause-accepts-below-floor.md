@@ -10,6 +10,10 @@ Undoing every old acceptance would have kept a desk with a slow disk from accept
 
 The same test then found that a clean stop stored such acceptances, which a polling client first saw after a long stop. The last snapshot now leaves them out.
 
-**What remains, by reading.** A stored acceptance has no position, so a client that has not read it before a stop reads it after a restart of any length. A frozen virtual machine whose monotonic clock stops does not notice the interval.
+**A stored acceptance stays, however late a client reads it.** The node has offered it to its clients from the write on, and P1's 30 s count from then. No other answer is possible after a crash:
+take two runs that crash just after the write, in only one of which the response has reached the client. Both have the same disk, so the next process gives one answer. Any but `accepted` would change a final state in the first run.
+A client in the second run is like one that reads the receipt late at a running node.
+
+**What remains, by reading.** A frozen virtual machine whose monotonic clock stops does not notice the interval.
 
 **Tests.** `TestAcceptanceIsNotReportedIfTheFloorHasPassedItDuringItsWrite` and `TestStopStoresNoAcceptanceThatAwaitsItsWrite`.
