@@ -10,9 +10,11 @@ import (
 	"treecast/internal/core/follower"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
+	"treecast/internal/core/token"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/lab/fasttoken"
 	"treecast/internal/lab/memorylog"
 	"treecast/internal/testutil/rostertest"
 )
@@ -58,6 +60,7 @@ func newFixture(t *testing.T) *fixture {
 	})
 	f := &fixture{t: t, attemptRounds: map[message.ID][]int{}, finalRounds: map[message.ID]int{}}
 	f.Outbox = &outbox.Outbox{Config: outbox.Config{Roster: network.Roster, Random: rand.NewChaCha8([32]byte{})}}
+	f.Wallet = token.NewWallet(fasttoken.Scheme{}, network.Roster, rand.NewChaCha8([32]byte{}), nil)
 	f.directory.operator = network.Operator
 	f.resetNetwork()
 	return f
