@@ -27,8 +27,8 @@ const (
 
 // presence is what other members can see of this node's outages.
 type presence struct {
-	// availableAt is the last time at which the node was known to be available. It is 0 until hasBeenAvailable.
-	availableAt      clock.Local
+	// availableAt is the last time at which the node was known to be available. It is zero until hasBeenAvailable.
+	availableAt      clock.Instant
 	hasBeenAvailable bool
 	// isAway: a visible outage is in progress.
 	isAway bool
@@ -43,14 +43,16 @@ func (conditions Conditions) isAvailable(now clock.Local) bool {
 // deferAfterOutage stops the anonymous bursts during a visible outage, and defers them at its end.
 func (outbox *Outbox) deferAfterOutage(now clock.Instant, isAvailable bool) {
 	p := &outbox.presence
-	isVisible := !p.hasBeenAvailable || now.Local.Sub(p.availableAt) > MinVisibleOutage
+	// Local time can stop during a suspension, and network time can step back.
+	isVisible := !p.hasBeenAvailable || max(now.Local.Sub(p.availableAt.Local), now.Network.Sub(p.availableAt.Network)) > MinVisibleOutage
 	if p.isAway = isVisible && !isAvailable; !isAvailable {
 		return
 	}
 	if isVisible {
 		outbox.drawDeferrals(now)
 	}
-	p.availableAt, p.hasBeenAvailable = min(now.Local, cmp.Or(outbox.conditions.LastReplyAt, now.Local)), true
+	silence := max(now.Local.Sub(cmp.Or(outbox.conditions.LastReplyAt, now.Local)), 0)
+	p.availableAt, p.hasBeenAvailable = clock.Instant{Local: now.Local.Add(-silence), Network: now.Network.Add(-silence)}, true
 }
 
 // drawDeferrals applies to a broadcast that has returned too, because the node may be about to learn that it was dropped.

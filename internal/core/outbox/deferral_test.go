@@ -143,3 +143,24 @@ func TestDeferredBroadcastTravelsInAWindow(t *testing.T) {
 		t.Errorf("a burst of %d; expected -1, which is one window", actual)
 	}
 }
+
+// The monotonic clock of a suspended computer stops, so only network time shows that outage.
+func TestSuspensionThatStopsTheLocalClockIsAnOutage(t *testing.T) {
+	f := newLongLivedFixture(t)
+	f.Tick(f.getTime())
+	f.submit("")
+	now := f.getTime()
+	now.Local, now.Network = now.Local.Add(time.Second), now.Network.Add(time.Minute)
+	if f.Tick(now); !f.HasDeferred() || f.TakeAttempt(f.buildOffer()).Message != nil {
+		t.Error("the broadcast is not deferred")
+	}
+}
+
+func TestDeferredBroadcastsReserveNoTokens(t *testing.T) {
+	f := newRenewingFixture(t)
+	f.submitMany(outbox.Submission{Payload: tip}, 2)
+	f.restart()
+	f.runUntil(2 * decisionRound)
+	f.startFlood(2, true)
+	f.submit("")
+}

@@ -23,7 +23,7 @@ func (outbox *Outbox) prepareToken(started *entry) bool {
 func (outbox *Outbox) hasSpareToken() bool {
 	spareCount, isEnforced := outbox.Wallet.CountTokens(), outbox.conditions.TokenMode == chain.TokensEnforced
 	for _, e := range outbox.entries {
-		if !e.isFinal() && !e.IsPublic && e.withToken == nil && (e.phase == phaseDue || isEnforced && e.phase != phaseReturned) {
+		if !e.isFinal() && !e.IsPublic && e.withToken == nil && !outbox.isDeferred(e) && (e.phase == phaseDue || isEnforced && e.phase != phaseReturned) {
 			spareCount--
 		}
 	}
