@@ -26,31 +26,6 @@ From reading:
 - A new link lists from `MissedUntil` rounded down by 5 s, so one that is replaced before the progress is stored may add a false gap.
 - A fork's expired orphan may be delivered after later tips of the other branch.
 
-## Renewed tips
-
-From reading:
-
-- After a backward step, no new gap is recorded while `MissedUntil` is ahead of network time.
-- A renewed tip that has left fails at a restart after its first version's expiry, if the node is ready while `NoTreeReason` is set.
-- 25 to 64 deferred tips fill the queue, so the desk answers busy for hours, and suggests a retry after 2 s.
-- At a backlogged node, a channel whose deferral has ended takes a successor before the renewal, which would show the passed hour.
-- `awaitsSkips` may fail a renewed successor that has left once and then spreads.
-
-## The outbox
-
-- A predecessor that fails 10 minutes before its expiry seems to block its channel until then: 11 tips were pending for 4 minutes in one run.
-- Once, a tip of a desk that had been revoked and had returned was pending after 200 s, among 1,000 members.
-- With 6 of 20 relays frozen, a feed had 125 of 600 tips refused, in 1 of 6 runs.
-
-From reading:
-
-- An open feed keeps up to 512 failed tips per retention period, until they expire or a successor is accepted.
-- A feed's tip that is an orphan at its own sender counts as returned, and is not released again if the links were down.
-- An acceptance whose write hangs is reported when the write ends, without new evidence.
-- A series of single tips now has a period that is 7 s longer, but `maxLinkDistance` is still 8 entries.
-- The checkpoint every 3 s may show in a desk's acknowledgements that it has an anonymous channel.
-- With a capped copy count, `GetChannelLimit` takes 180 µs, and each write calls it for every open channel.
-
 ## The store and admission
 
 - Within 10 minutes of a flash crowd, `sheddingCheck` ignores the next one until its average load recovers. Two crowds 130 s apart among 1,500 simulated peers lost nothing,
@@ -108,7 +83,6 @@ From reading, unless a run is named:
 - The operator's `ready` gauge depends on `checking_channels`.
 - At round trips of 750 and 900 ms, `join` failed the upload test on an unlimited link, in one run. At 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
-- A sender's `FindLogged` may read a cold disk inside the core, at a public retry deadline.
 - Any member can replay tips below the floor into every pool, at the cost of a new tip.
 - A postponed `rotate directory` prints that it has created a key. An undo keeps a thief's huge `history_mib`, and UPnP stays on a service that disconnects later.
 - `appoint` during a single directory's restart rebuilt the index without waiting, in one run. With 6 of 10 relays running, it took 38 s or more.

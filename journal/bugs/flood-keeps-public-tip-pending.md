@@ -14,6 +14,7 @@
 | Reserve a share of every desk's tokens | All desks would pay, although few have a feed |
 
 **Tests.** `TestStoredPublicBroadcastsLeaveDuringAFloodWhateverTheDeskHasSpent` and the schedule `flood-keeps-public-tip-pending`.
+In `feeds-stay-pending-after-an-overload`, feeds overload uplinks of 3 Mbit/s, and over 500 tips stayed pending for 20 minutes. With this fix, all 12 of its seeds pass.
 
 **Cost.** Until its stored public tips have left, a desk earns tokens for its other tips half as fast. That shows only at a desk that has spent its 64 saved tokens, whose tips already follow its batches.
 Among 50,000 desks, the stored tips leave at 36 an hour, by calculation.
