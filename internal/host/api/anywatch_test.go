@@ -3,6 +3,8 @@ package api
 import (
 	"net/http"
 	"testing"
+
+	"treecast/internal/host/store"
 )
 
 func TestAnyWatchNeedsAWatch(t *testing.T) {
@@ -18,4 +20,11 @@ func TestWatchReportsTheRemovalOfCountedMatches(t *testing.T) {
 	fixture.checkNewCounts(t, false, 1)
 	fixture.removeAllEntries()
 	fixture.checkNewCounts(t, true, 1)
+}
+
+func TestStoredWatchWithATermThatFoldsToNothingKeepsWorking(t *testing.T) {
+	fixture := newFixture(t, &fakeBackend{})
+	requireNoError(t, fixture.store.PutWatch(store.Watch{Name: "a", Query: "port OR \u3164", SeenCursor: fixture.store.EndCursor()}))
+	fixture.appendMessages(signTips("port", "other"))
+	fixture.checkNewCounts(t, false, 1)
 }

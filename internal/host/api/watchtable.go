@@ -90,7 +90,7 @@ func (table *watchTable) reloadLocked() (watches []*parsedWatch, err error) {
 		watch, _ := findWatch(*previous, stored.Name)
 		if watch == nil || watch.Watch != stored {
 			watch = &parsedWatch{Watch: stored, countedCursor: stored.SeenCursor}
-			if watch.query, err = query.Parse(stored.Query); err != nil {
+			if watch.query, err = query.ParseStored(stored.Query); err != nil {
 				return nil, err
 			}
 			if checkCursor(table.storage, stored.SeenCursor) != nil { // The log was lost, so all of the present one is new.

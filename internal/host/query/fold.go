@@ -50,7 +50,7 @@ func simplifyCharacter(character rune) rune {
 // foldedCharacter is the result of foldCharacter.
 type foldedCharacter struct {
 	original rune
-	// needsNormalization: NFC may compose or reorder the character with its neighbors, or isWordSymbol.
+	// needsNormalization: NFC may compose or reorder the character with its neighbors, or it has two readings.
 	needsNormalization bool
 	// isWordSymbol: the character is a symbol or a superscript that folds to letters or digits, such as ™ or ¹.
 	isWordSymbol bool
@@ -71,14 +71,11 @@ func foldCharacter(character rune) foldedCharacter {
 	isSymbol := unicode.In(character, unicode.S, unicode.No) || unicode.Is(unicode.Lm, character) && unicode.Is(unicode.Other_Lowercase, character)
 	isWordSymbol := isSymbol && !norm.NFKD.IsNormalString(text) && strings.ContainsFunc(folded, isWordCharacter)
 	mayCompose := norm.NFC.QuickSpanString(text) < len(text) || strings.ContainsRune(halfWidthMarks, character)
-	return foldedCharacter{character, isOrderedMark || mayCompose || isWordSymbol, isWordSymbol, folded}
+	return foldedCharacter{character, isOrderedMark || mayCompose || isWordSymbol || isBlankCharacter(character), isWordSymbol, folded}
 }
 
 // halfWidthMarks are the voiced sound marks that compose with their kana only at full width.
 const halfWidthMarks = "\uff9e\uff9f"
-
-// readingSeparator ends a phrase, and matches no query, because a folded text has no capitals.
-const readingSeparator = " X "
 
 // textFolder maps the spellings that a query does not distinguish to the same bytes.
 type textFolder struct {
@@ -125,24 +122,6 @@ func (folder *textFolder) foldText(text []byte) []byte {
 		folder.foldCharacters(folder.normalized)
 	}
 	return folder.output
-}
-
-// foldPayload is foldText for the text that is searched. A word symbol can belong to its word, as in km², or follow it, as
-// in Acme™. So a payload that has one gets a second reading, with a space in its place.
-func (folder *textFolder) foldPayload(payload []byte) []byte {
-	isWordSymbol := func(character rune) bool {
-		return character >= utf8.RuneSelf && folder.getFoldedCharacter(character).isWordSymbol
-	}
-	if folded := folder.foldText(payload); !folder.needsNormalization || !bytes.ContainsFunc(payload, isWordSymbol) {
-		return folded
-	}
-	firstReading := slices.Concat(folder.output, []byte(readingSeparator))
-	return append(firstReading, folder.foldText(bytes.Map(func(character rune) rune {
-		if isWordSymbol(character) {
-			return ' '
-		}
-		return character
-	}, payload))...)
 }
 
 // foldCharacters sets output. An invalid byte becomes U+FFFD.

@@ -34,7 +34,7 @@ const (
 	firstWideCharacter = 0x3100
 
 	// KeyVersion must change with the keys of any text, so that a stored index is rebuilt.
-	KeyVersion = "2 " + unicode.Version + " " + norm.Version
+	KeyVersion = "3 " + unicode.Version + " " + norm.Version
 )
 
 // characterCode is the result of encodeCharacter. The tail of a space or a control character is 0.

@@ -32,7 +32,10 @@ func checkText(text string) error {
 	return nil
 }
 
-var errTooManyTerms = fmt.Errorf("the query has more than %d words and phrases", maxTermCount)
+var (
+	errTooManyTerms = fmt.Errorf("the query has more than %d words and phrases", maxTermCount)
+	errEmptyTerm    = errors.New("a word or phrase is empty, or has only accents and invisible characters")
+)
 
 // ParseWords returns the query for the payloads that contain each word of text. No character is an operator.
 func ParseWords(text string) (Query, error) {
@@ -54,11 +57,16 @@ func ParseWords(text string) (Query, error) {
 //	disjunction = conjunction {"OR" conjunction}
 //	conjunction = operand {["AND"] operand}
 //	operand     = ("NOT" | "-") operand | "(" disjunction ")" | '"' phrase '"' | word
-func Parse(text string) (Query, error) {
+func Parse(text string) (Query, error) { return parseQuery(text, false) }
+
+// ParseStored is Parse for a query that was valid when it was stored. A term whose characters are ignored by now matches nothing.
+func ParseStored(text string) (Query, error) { return parseQuery(text, true) }
+
+func parseQuery(text string, permitsEmptyTerms bool) (Query, error) {
 	if err := checkText(text); err != nil {
 		return Query{}, err
 	}
-	parser := parser{tokens: splitTokens(text)}
+	parser := parser{tokens: splitTokens(text), permitsEmptyTerms: permitsEmptyTerms}
 	if len(parser.tokens) == 0 {
 		return Query{}, nil
 	}
@@ -91,8 +99,9 @@ func startsOperand(prefix string) bool {
 }
 
 type parser struct {
-	tokens           []string
-	index, termCount int
+	tokens            []string
+	index, termCount  int
+	permitsEmptyTerms bool
 }
 
 // peekToken returns "" at the end.
@@ -152,7 +161,11 @@ func (parser *parser) parseOperand() (Query, error) {
 	if parser.termCount++; parser.termCount > maxTermCount {
 		return Query{}, errTooManyTerms
 	}
-	return parseTerm(token)
+	term, err := parseTerm(token)
+	if errors.Is(err, errEmptyTerm) && parser.permitsEmptyTerms {
+		return MatchAny(), nil
+	}
+	return term, err
 }
 
 // parseTerm parses a word or a phrase.
@@ -164,7 +177,7 @@ func parseTerm(token string) (Query, error) {
 	case opened != token && content == opened && (content != "" || utf8.RuneCountInString(token) == 1):
 		return Query{}, errors.New("a closing quotation mark is missing")
 	case len(folded) == 0:
-		return Query{}, errors.New("a word or phrase is empty, or has only accents and invisible characters")
+		return Query{}, errEmptyTerm
 	case opened == token:
 		return Query{operator: operatorSubstring, words: [][]byte{folded}}, nil
 	}

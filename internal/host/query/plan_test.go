@@ -73,8 +73,8 @@ func TestIndexExcludesOtherTexts(t *testing.T) {
 }
 
 func TestKeysChangeOnlyWithKeyVersion(t *testing.T) {
-	keys := new(KeyExtractor).AppendKeys(nil, []byte("São Paulo’s €3.5bn, Łódź; Київ أَحْمَد 中国の한 😀 a\u2212b o\u02bcc d\u3164e ｶﾞｰ Acme™ m² ﬁn"))
-	if actual := fmt.Sprintf("%.1s %x", KeyVersion, crc32.ChecksumIEEE(fmt.Append(nil, keys))); actual != "2 a4471dd0" {
+	keys := new(KeyExtractor).AppendKeys(nil, []byte("São Paulo’s €3.5bn, Łódź; Київ أَحْمَد 中国の한 😀 a\u2212b o\u02bcc d\u3164e ｶﾞｰ Acme™ m² ﬁ\x02n"))
+	if actual := fmt.Sprintf("%.1s %x", KeyVersion, crc32.ChecksumIEEE(fmt.Append(nil, keys))); actual != "3 49fdbaf1" {
 		t.Errorf("the version and the checksum of the keys are %q; a stored index is wrong unless both change", actual)
 	}
 }

@@ -26,6 +26,9 @@ func TestQueryFindsVariantsOfAWord(t *testing.T) {
 		{"O'Brien", "O`Brien"}, {"O'Brien", "said O`Brien on Monday"}, {"O`Brien", "O‛Brien"},
 		{`"Acme"`, "Acme™ filters"}, {`"Acme filters"`, "Acme™ filters"}, {`"Acme™ filters"`, "Acme™ filters"},
 		{`"city council"`, "the city council¹ in May"}, {`"council"`, "councilᵃ"}, {"km2", "5 km²"}, {`"CO2"`, "CO₂"},
+		{`"Acme leased 5 km2"`, "Acme™ leased 5 km² of land"}, {`"sensors found CO₂"`, "Sensors¹ found CO₂ leaks"}, {`"a b2 c d"`, "a¹ b² c³ d™"},
+		{"harbor", "har\ufffcbor"}, {"dredging", "dred\U0001d159ging"}, {"council", "the city coun\x02cil met"}, {"council", "coun\x7fcil"}, {"council", "coun\u0090cil"},
+		{`"city council"`, "city\x1fcouncil"}, {`"council km2"`, "coun\x02cil™ km²"},
 		{`"センター"`, "センター3階"}, {`"PC"`, "モニターPC"},
 		{"ガソリン", "ｶﾞｿﾘﾝ"}, {"パイプ", "\xffﾊﾟｲﾌﾟ"}, {"ｶﾞｽ", "ガス"},
 	} {
