@@ -29,3 +29,12 @@ func (filter *entryFilter) markUnmatched(entry store.Entry) store.Entry {
 	}
 	return entry
 }
+
+// matchesPin also tests the pin's amendment, which may no longer be an entry of its own.
+func (filter *entryFilter) matchesPin(pin store.Entry) bool {
+	if annotation := pin.Annotation; annotation != nil && annotation.Amendment != nil && len(annotation.Amendment.Payload) > 0 &&
+		filter.matchesMessage(pin.Message.Tag(), annotation.Amendment.Payload) {
+		return true
+	}
+	return filter.matchesEntry(pin)
+}

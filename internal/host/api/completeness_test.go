@@ -105,3 +105,15 @@ func TestPinningShowsNoPayloadWithoutTheScopeRead(t *testing.T) {
 		}
 	}
 }
+
+func TestPinMatchesByItsAmendment(t *testing.T) {
+	parsed, err := query.Parse("dredging")
+	requireNoError(t, err)
+	filter := entryFilter{query: parsed}
+	for text, expected := range map[string]bool{"the dredging license": true, "the permit": false} {
+		annotation := client.Annotation{Status: client.StatusCorrected, Amendment: &client.Amendment{Payload: []byte(text)}}
+		if pin := (store.Entry{Message: signChannel(t, 1, 1)[0], Annotation: &store.Annotation{Annotation: annotation}}); filter.matchesPin(pin) != expected {
+			t.Errorf("the pin with the correction %q matches: %t", text, !expected)
+		}
+	}
+}

@@ -74,7 +74,7 @@ func (handler *handler) servePinList(writer http.ResponseWriter, _ *http.Request
 		return err
 	}
 	if !filter.isEmpty() {
-		pins = slices.DeleteFunc(slices.Clone(pins), func(pin store.Entry) bool { return !filter.matchesEntry(pin) })
+		pins = slices.DeleteFunc(slices.Clone(pins), func(pin store.Entry) bool { return !filter.matchesPin(pin) })
 	}
 	var encoder entryEncoder
 	buffer := []byte(`{"messages":[`)
