@@ -1,9 +1,13 @@
 package test
 
 import (
+	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"treecast/client"
 )
 
 func TestInboxMarksTheNewMatchesOfAWatch(t *testing.T) {
@@ -41,4 +45,54 @@ func TestInboxReturnsFromOlderPagesWithoutSkippingTips(t *testing.T) {
 	waitForRange("249", "200")
 	f.activateControl("#show-newer")
 	waitForRange("299", "250")
+}
+
+func TestInboxKeepsTheCountOfMatchesThatItHasNotListed(t *testing.T) {
+	f := startReadingTest(t)
+	texts := listFillers(140)
+	f.appendTips(texts[:50]...)
+	checkNoError(t, f.desk.Client.PutWatch(f.ctx, "fillers", "filler"))
+	f.openPage()
+	f.activateControl("#watches button")
+	f.waitForText("#tips", "filler 49")
+	f.activateControl("#pause")
+	f.appendTips(texts[50:]...)
+	f.waitForText("#show-newest", "Show 90 new tips")
+	f.waitForText("#watches .count", "90 new")
+	f.activateControl("#show-newest")
+	f.waitForText("#tips", "filler 139")
+	var listCount atomic.Int32
+	f.proxy.setInterceptor("GET /v1/watches", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		listCount.Add(1)
+		node.ServeHTTP(writer, request)
+	})
+	f.waitForTexts("#health", "three further counts", func([]string) bool { return listCount.Load() >= 3 })
+	if counts := f.readTexts("#watches .count"); !slices.Equal(counts, []string{"90 new"}) {
+		t.Errorf("the count is %q although 40 matches are not listed", counts)
+	}
+	f.activateControl("#show-older")
+	f.waitForTexts("#watches .count", "no count", func(texts []string) bool { return len(texts) == 0 })
+}
+
+func TestInboxShowsTheCountAndChecksumOfANewSecret(t *testing.T) {
+	f := startSendingTest(t)
+	f.toggleCheckbox("#accepts-replies")
+	f.sendText("tip")
+	f.waitForText("#outcomes", "Accepted")
+	parts := f.readTexts(".secret code")
+	if expected := appendChecksum(client.Secret(parts[0])) + " linked_count 1"; strings.Join(parts, " ") != expected {
+		t.Errorf("the page asks its user to save %q; expected %q", parts, expected)
+	}
+}
+
+func TestInboxCountsACorrectionWithAnUnknownOutcome(t *testing.T) {
+	f := startSendingTest(t)
+	f.proxy.setInterceptor("POST /v1/broadcasts", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		http.Error(writer, `{"error":"outcome_unknown"}`, http.StatusGone)
+	})
+	f.activateControl("#use-secret")
+	f.fillField("#secret", appendChecksum(client.NewSecret())+" linked_count 2 last_revision 1")
+	f.fillField("#author-text", "text")
+	f.activateControl("#correct")
+	f.waitForText("#author-counts", "linked_count 3 last_revision 2")
 }

@@ -16,7 +16,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The leak budget undercounted answers and amendments](amendments-go-uncharged.md)
 - [One neighbor could make a node strict without any message](announcements-cause-strict-mode.md)
 - [Any violation passed for an open bug](any-violation-passes-for-open-bug.md)
-- [Open: `appoint` just after a restart of all relays voids the whole history](appointment-after-a-restart-voids-history.md)
+- [`appoint` just after a restart of all relays voided the whole history](appointment-after-a-restart-voids-history.md)
 - [During a pending roster, `appoint` did not say until when the service must run](appointment-omits-grant-time.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
 - [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
@@ -245,6 +245,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An unmute or a banner moved the text in the inbox](inbox-moves-read-text.md)
 - [The wrong channel was muted](inbox-mutes-wrong-channel.md)
 - [The inbox did not start in a browser that blocks site data](inbox-needs-site-data.md)
+- [A tip from the web inbox took no correction or answer after retention](inbox-omits-count-of-new-secret.md)
 - [A gap replaced the notice of an earlier one](inbox-overwrites-gap-notice.md)
 - [Sending again after "Outcome unknown" delivered twice](inbox-resend-duplicates-tip.md)
 - [The inbox retracted the wrong tip, or none](inbox-retracts-with-wrong-secret.md)
@@ -325,6 +326,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A neighbor's old clock reordered a channel](minority-time-reorders-channel.md)
 - [A tip stayed undelivered if its desk was off when it became an orphan](missed-orphan-prevents-resend.md)
 - [A missed verdict kept a tip pooled and pending](missed-verdict-keeps-tip-pooled.md)
+- [After a retraction with a mistyped secret, the repaired file refused the real one](mistyped-retraction-blocks-real-one.md)
 - [With a mistyped secret, `retract` printed `accepted` and retracted nothing](mistyped-secret-retracts-nothing.md)
 - [A few lost logs extend the gap of a removal](mixed-claims-extend-gap.md)
 - [With mixed retention, a returning desk never became ready](mixed-retention-never-ready.md)
@@ -389,6 +391,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: The only directory of the previous epoch can forge a loss, unless it has handed over](previous-directory-forges-loss.md)
 - [The simulator took a path probe for a copy](probe-counts-as-a-copy.md)
 - [A listener at another address could forward the node's proof](proof-names-no-address.md)
+- [Queries missed phrases with two word symbols, and words with a control character](query-misses-mixed-readings.md)
 - [Queries missed other dashes, fillers, half-width kana and words before a symbol](query-misses-variants.md)
 - [Queued one-shot tips added up to name their sender](queued-tips-add-up.md)
 - [Copies at the quiet pace counted as retries](quiet-copies-count-as-retries.md)
@@ -517,6 +520,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A running service suspended invitations without a warning](running-service-hides-suspension.md)
 - [Scenarios allowed stuck tips and needless gaps](scenarios-allow-stuck-tips.md)
 - [`search` failed at a desk that had skipped about 1,000 tips](search-fails-after-skipped-tips.md)
+- [A search missed the correction that a pin showed](search-misses-correction-of-pin.md)
 - [Search missed words in another letter case or normal form](search-misses-letter-case.md)
 - [Search refused the tag that `tail` prints](search-refuses-printed-tag.md)
 - [A webhook with two desks could miss a retraction](second-desk-hides-early-retraction.md)
@@ -644,6 +648,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Relays that started while the directory node was cut off formed a second network](unspread-roster-splits-network.md)
 - [One member that offered a roster and withheld it kept desks busy](unsupplied-roster-stalls-desks.md)
 - [After the upgrade, an override of the first release blocked every roster](upgrade-blocks-publication.md)
+- [After the upgrade, one stored query disabled all watches](upgrade-disables-all-watches.md)
 - [After an upgrade on a full disk, the outbox did not fit its reserve](upgrade-exceeds-erasure-reserve.md)
 - [After the upgrade, the service signed parameters that break P4 in its own model](upgrade-keeps-unsafe-overrides.md)
 - [After an upgrade, one relay released a roster to new relays](upgrade-lacks-relay-count.md)
@@ -654,6 +659,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Tips were late after most hosts had frozen for seconds](wall-clock-confirmed-late.md)
 - [A wrong clock step at half of the hosts split network time](wall-step-splits-network-time.md)
 - [A watch did not count an amendment that preceded its tip](watch-misses-early-amendment.md)
+- [An open watch marked matches as seen that it had never listed](watch-passes-unlisted-arrivals.md)
 - [`--metrics-address 0.0.0.0:7412` stopped the service](wildcard-metrics-stops-operator.md)
 - [A window uploaded more than b copies](window-exceeds-copy-limit.md)
 - [Windows: bad sectors were not recognized, and renames were not repeated](windows-disk-errors.md)

@@ -26,11 +26,14 @@ const (
 	tipCheckTimeout = 5 * time.Second
 	// questionLabel is a line of each file that "reply" has created.
 	questionLabel = "secret_kind question"
-	// retractedLabel is a line of the file of a tip that is retracted or cancelled.
+	// retractedLabel is a line of the file of a tip that is retracted or cancelled. The secret's checksum follows it,
+	// because a retraction with a mistyped secret says nothing about the tip once that is repaired.
 	retractedLabel = "tip_status retracted"
 )
 
 var secretFileItem = regexp.MustCompile(`(` + secretPattern.String() + `)\b|tip_id ([0-9a-f]{64})|(linked_count|last_revision) ([0-9]{1,9})|secret_checksum ([0-9a-fA-F]{8})`)
+
+var retractedLine = regexp.MustCompile(retractedLabel + `(?: ([0-9a-f]{8})\b)?`)
 
 // secretFile has a secret, and lines that later commands append. No write can therefore lose the secret.
 type secretFile struct {
@@ -67,7 +70,9 @@ func parseSecretFile(content []byte) (file secretFile, err error) {
 		}
 	}
 	file.isForQuestion = file.tipID == "" && bytes.Contains(content, []byte(questionLabel))
-	file.isRetracted = bytes.Contains(content, []byte(retractedLabel))
+	for _, line := range retractedLine.FindAllSubmatch(content, -1) {
+		file.isRetracted = file.isRetracted || line[1] == nil || string(line[1]) == computeChecksum(file.secret)
+	}
 	if file.secret == "" && !utf8.Valid(content) {
 		err = errors.New("it is not UTF-8; save it in that encoding")
 	} else if file.secret == "" {
@@ -148,8 +153,8 @@ func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, s
 		_ = os.Remove(file.path) // The next command reports a file that remains.
 	}
 	// The node may have stored the broadcast, and another desk must not give its numbers to the next one.
-	if errors.Is(submissionErr, client.ErrOutcomeUnknown) && file.linkedCount > 0 && kind != "" && kind != client.KindQuestion {
-		if receipt.LinkedCount = file.linkedCount + 1; kind != client.KindAnswer {
+	if errors.Is(submissionErr, client.ErrOutcomeUnknown) && kind != "" && kind != client.KindQuestion {
+		if receipt.LinkedCount = file.linkedCount + min(file.linkedCount, 1); kind != client.KindAnswer {
 			receipt.Revision = file.lastRevision + 1
 		}
 	}
@@ -173,7 +178,7 @@ func (file secretFile) recordRetraction() {
 	if file.isRetracted {
 		return
 	}
-	if err := file.appendLines("\n" + retractedLabel + "\n"); err != nil {
+	if err := file.appendLines("\n" + retractedLabel + " " + computeChecksum(file.secret) + "\n"); err != nil {
 		printRisk(fmt.Sprintf("the secret's file does not record the retraction: %v", err))
 	}
 }

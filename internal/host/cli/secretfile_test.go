@@ -66,3 +66,17 @@ func TestAmendmentWithAnUnknownOutcomeSpendsItsRevision(t *testing.T) {
 		t.Errorf("the file has the revision %d and the count %d, with error %v; expected 2 and 3", file.lastRevision, file.linkedCount, err)
 	}
 }
+
+func TestRetractionWithAMistypedSecretDoesNotMarkTheRepairedFile(t *testing.T) {
+	path, mistyped := filepath.Join(t.TempDir(), "secret"), client.NewSecret()
+	if err := os.WriteFile(path, []byte(mistyped), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	secretFile{path: path, secret: mistyped}.recordRetraction()
+	content, _ := os.ReadFile(path)
+	for secret, expected := range map[client.Secret]bool{mistyped: true, client.NewSecret(): false} {
+		if file, err := parseSecretFile([]byte(strings.Replace(string(content), string(mistyped), string(secret), 1))); err != nil || file.isRetracted != expected {
+			t.Errorf("the file records a retraction: %t, with error %v; expected %t", file.isRetracted, err, expected)
+		}
+	}
+}

@@ -156,6 +156,7 @@ async function sendDraft() {
     });
     if (receipt.state !== 'unknown' && receipt.state !== 'failed') {
       destination.tag = receipt.tag;
+      if (receipt.linked_count) created?.addCount(receipt.linked_count);
       if (choice.isNew) selectOpenedChannel(choice.name, receipt);
       removeFromDraft(text);
       setState('pending', describePending(receipt), receipt);

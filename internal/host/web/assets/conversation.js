@@ -4,7 +4,7 @@ import { fetchJSON } from './api.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showPane, showText } from './dom.js';
 import { describeError, describeInputError } from './errors.js';
 import { isAimedClick } from './pointer.js';
-import { mergeCounts, parseSecret } from './secret.js';
+import { formatChecksum, mergeCounts, parseSecret } from './secret.js';
 import { OUTCOME_LIFETIME_MS, Submission } from './submission.js';
 import { MAX_FRAMED_SIZE, SECRET_PREFIX, createTextNodes, decodePayload, describeInvisibleCharacters, describeSize, encodeText, findDisclosure } from './text.js';
 
@@ -13,19 +13,27 @@ const TIP_CHECK_TIMEOUT_MS = 2500;
 
 const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(getElement);
 
-// Shows a new secret in container, and returns it with a function that erases it.
+// Shows a new secret in container, and returns it with functions that erase it and that add its tip's count.
 export function showNewSecret(container, description) {
   const secret = SECRET_PREFIX + [...crypto.getRandomValues(new Uint8Array(32))].map((byte) => byte.toString(16).padStart(2, '0')).join('');
-  const copySecret = ({ target }) => navigator.clipboard.writeText(secret).then(() => showText(target, 'Copied'), () => showText(target, 'Not copied: select it'));
+  const suffix = createElement('code', {}, `secret_checksum ${formatChecksum(secret)}`);
+  const copySecret = ({ target }) => navigator.clipboard.writeText(`${secret} ${suffix.textContent}`)
+    .then(() => showText(target, 'Copied'), () => showText(target, 'Not copied: select it'));
+  const copyButton = createElement('button', { type: 'button', onclick: copySecret }, 'Copy');
   const element = createElement('div', { className: 'secret notice' },
-    createElement('p', {}, createElement('strong', {}, 'Save this secret. '), `It is the only copy. ${description}`),
-    createElement('code', {}, secret),
+    createElement('p', {}, createElement('strong', {}, 'Save this secret, with the words after it. '), `It is the only copy. ${description}`),
+    createElement('code', {}, secret), ' ', suffix,
     createElement('div', { className: 'row' },
-      createElement('button', { type: 'button', onclick: copySecret }, 'Copy'),
-      createElement('button', { type: 'button', onclick: (event) => isAimedClick(event) && element.remove() }, 'I have saved it')));
+      copyButton, createElement('button', { type: 'button', onclick: (event) => isAimedClick(event) && element.remove() }, 'I have saved it')));
   container.prepend(element);
   element.scrollIntoView({ block: 'center' });
-  return { secret, eraseSecret: () => element.remove() };
+  // Without the count, a desk whose log has dropped the tip sends only a retraction.
+  const addCount = (linkedCount) => {
+    if (!element.isConnected) return showCounts(container, secret, { linkedCount, lastRevision: 0 });
+    suffix.append(` linked_count ${linkedCount}`);
+    showText(copyButton, copyButton.textContent === 'Copied' ? 'Copy again' : 'Copy');
+  };
+  return { secret, addCount, eraseSecret: () => element.remove() };
 }
 
 const textByState = {
@@ -127,17 +135,20 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   controls.disabled = true;
   setState('saving', 'Saving. Keep this page open.');
   outcome.scrollIntoView({ block: 'nearest' });
-  let receipt, submission;
+  let receipt, submission, known;
   try {
     if (mustCheckSecret && !await checkSecret(secret)) {
       setState('refused', 'Not sent. This computer has no tip with this secret, so it may be mistyped or that of a question. If it is correct, send again.');
       return false;
     }
-    const known = counts && await mergeCounts(secret, counts);
+    known = counts && await mergeCounts(secret, counts);
     submission = new Submission(text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision } });
     receipt = await submission.storeTip(() => {});
   } catch (error) {
-    setState('refused', `Not sent. ${describeInputError(error, { not_found: 'This computer does not store the tip or the question.' })}`);
+    setState('refused', `Not sent. ${describeInputError(error, {
+      not_found: error.message.includes('linked_count') ? 'The tip has left this computer’s log or has not arrived. Enter the secret with the “linked_count” that you saved.'
+        : 'This computer does not store the tip or the question.',
+    })}`);
     return false;
   } finally {
     if (isInDialog()) {
@@ -152,8 +163,12 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
       && ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.`,
   ].filter(Boolean).join('');
   setState('pending', `Pending. Treecast keeps sending it, even if you close this page.${notes}`);
-  if (counts && receipt.linked_count) {
-    const latest = await mergeCounts(secret, { linkedCount: receipt.linked_count, lastRevision: receipt.revision });
+  // Without a receipt, the node may have stored the message, and another desk must not give its numbers to the next one.
+  const isUncounted = counts && !receipt.id && receipt.state !== 'cancelled';
+  if (counts && (receipt.linked_count || isUncounted)) {
+    const latest = await mergeCounts(secret, isUncounted
+      ? { linkedCount: known.linkedCount && known.linkedCount + 1, lastRevision: known.lastRevision + (query.kind === 'answer' ? 0 : 1) }
+      : { linkedCount: receipt.linked_count, lastRevision: receipt.revision });
     showCounts(getElement(isInDialog() ? 'author-counts' : 'secrets'), secret, latest);
   }
   if (isInDialog()) dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });

@@ -17,6 +17,8 @@ function computeChecksum(text) {
   return ~checksum >>> 0;
 }
 
+export const formatChecksum = (secret) => computeChecksum(secret).toString(16).padStart(8, '0');
+
 // Returns secret, linkedCount, lastRevision, isRetracted and hasChecksum, or only error. text may be the whole content of a secret file.
 export function parseSecret(text) {
   const listMatches = (pattern) => [...text.matchAll(pattern)].map((match) => match[1]);
@@ -29,8 +31,8 @@ export function parseSecret(text) {
   }
   const readMaximum = (pattern) => Math.max(0, ...listMatches(pattern));
   return {
-    secret, linkedCount: readMaximum(/linked_count (\d+)/g), lastRevision: readMaximum(/last_revision (\d+)/g), isRetracted: text.includes('tip_status retracted'),
-    hasChecksum: checksums.length > 0,
+    secret, linkedCount: readMaximum(/linked_count (\d+)/g), lastRevision: readMaximum(/last_revision (\d+)/g), hasChecksum: checksums.length > 0,
+    isRetracted: listMatches(/tip_status retracted(?: ([0-9a-f]{8})\b)?/g).some((checksum) => !checksum || checksum === formatChecksum(secret)),
   };
 }
 

@@ -43,7 +43,7 @@ export function describeGap({ gap, tag, sequence }) {
 }
 
 // A cursor has a version of 1 byte, an epoch of 8 and a position of 8, in base64url. The result sorts like that position.
-const getCursorPosition = (cursor) => atob(cursor.replaceAll('-', '+').replaceAll('_', '/')).slice(9, 17);
+export const getCursorPosition = (cursor) => atob(cursor.replaceAll('-', '+').replaceAll('_', '/')).slice(9, 17);
 
 // filter.seenCursor is that of a watch when it was opened.
 export function createEntryElement(entry, { isThread, filter: { seenCursor } }) {

@@ -5,7 +5,7 @@ import { fetchJSON, fetchStatusWithLog, fetchUntilAnswered, pollEntries, sleep }
 import { createElement, formatCount, getElement, isolateText, showText } from './dom.js';
 import { isMuted } from './mute.js';
 import { fetchPins, isPinned, listPinnedIDs } from './pins.js';
-import { createEntryElement, findTypedID, formatTag } from './tip.js';
+import { createEntryElement, findTypedID, formatTag, getCursorPosition } from './tip.js';
 
 const PAGE_SIZE = 50;
 const MAX_ROW_COUNT = 200;
@@ -242,6 +242,11 @@ class SearchView extends View {
 
   async loadAndFollow() {
     await Promise.all([super.loadAndFollow(), this.waitForTypedID()]);
+  }
+
+  // Reports whether the list has reached the oldest entry after cursor.
+  hasReached(cursor) {
+    return !this.olderCursor || this.olderCursor === REMAINING_PINS || getCursorPosition(this.olderCursor) <= getCursorPosition(cursor);
   }
 
   // The matching pins that the log has dropped follow its last page.

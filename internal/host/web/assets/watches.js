@@ -49,7 +49,7 @@ async function markWatchSeen() {
   if (!watch || watch.query !== view.filter.text || view.isLoading || !(watch.new_count || watch.has_gap)) return;
   // One cursor stands for all seen matches, so it moves only once the list has reached the oldest new one.
   const isListVisible = getElement('tips').checkVisibility({ visibilityProperty: true, checkVisibilityCSS: true });
-  if (!isListVisible || (view.olderCursor && view.listedCount + view.arrivalCount < watch.new_count)) return;
+  if (!isListVisible || !view.hasReached(watch.seen_cursor) || (view.olderCursor && view.listedCount + view.arrivalCount < watch.new_count)) return;
   const cursor = view.isStale || view.arrivalCount ? view.status.end_cursor : view.followCursor;
   await fetchJSON('PATCH', `/v1/watches/${encodeURIComponent(watch.name)}`, { query: { seen_cursor: cursor } });
 }
