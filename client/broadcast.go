@@ -69,7 +69,7 @@ type Submission struct {
 	// Payload has 1 to MaxPayloadSize bytes.
 	Payload []byte
 	// Channel is a local name. Broadcasts of one channel share a tag and are
-	// delivered in order. If it is empty, the broadcast is linked to no other.
+	// delivered in order. If it is empty, the broadcast has a tag of its own.
 	Channel string
 	// IsUnlimited lifts the length limit, and with it the anonymity promise, if
 	// this submission opens Channel.

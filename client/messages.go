@@ -41,7 +41,7 @@ const (
 	// and Until.
 	GapTime GapKind = "time"
 	// GapBlocked: messages of the entry's Tag from between From and Until await a
-	// predecessor that the node may have missed. They can still be delivered later.
+	// predecessor that the node may have missed. They can still be delivered later. Only the logs of earlier releases have it.
 	GapBlocked GapKind = "blocked"
 	// GapRetention: the node removed entries before this reader had read them.
 	GapRetention GapKind = "retention"

@@ -8,7 +8,7 @@ import (
 
 // Status is a node's health.
 type Status struct {
-	// IsReady is false while the node refuses all submissions as busy.
+	// IsReady is false while the node stores no submission. In its first 20 s those wait, and later they get CodeBusy.
 	IsReady      bool      `json:"ready"`
 	IsCatchingUp bool      `json:"catching_up"`
 	Warnings     []Warning `json:"warnings"`

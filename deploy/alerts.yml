@@ -64,7 +64,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The operator's service is down or cut off. Tips need more attempts, and desks cannot join.
+          summary: The operator's service is down or cut off. Desks cannot join, and no tip is accepted if its node is the only directory.
       - alert: TreecastDirectoryKeyInUse
         expr: treecast_operator_warning{code="duplicate_desk"} == 1
         for: 1m
