@@ -10,4 +10,5 @@
 
 **Test.** `TestUnwritableArchiveLosesNoRetractionAndIsReported`.
 
-**Limit.** If another program takes the freed space first, and the node stops before any is free again, the amendment is lost.
+**Open.** If another program takes the freed space first, and the node stops before any is free again, the amendment is lost. Expected failure: `TestRestartWithAnUnwritableArchiveLosesNoRetraction`.
+A fix must write the archive before the manifest, one segment at a time, from the space of retention's reserve. That reserve would need up to 20 MiB, or a flood of amendments could keep a full disk full. It has not been built.

@@ -16,6 +16,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
+	"treecast/internal/testutil/knownbug"
 )
 
 func (f *fixture) signFrame(secret Secret, kind frameKind, revision uint32, size int) *message.Message {
@@ -172,6 +173,32 @@ func TestUnwritableArchiveLosesNoRetractionAndIsReported(t *testing.T) {
 	waitUntil(t, "the write", func() bool { return f.Err() == nil })
 	f.reopenLog()
 	f.checkAmendment(tip, retraction, client.StatusRetracted)
+}
+
+func TestRestartWithAnUnwritableArchiveLosesNoRetraction(t *testing.T) {
+	f, secret := newFixture(t), drawSecret()
+	obstacle := filepath.Join(f.directory, "archive", "0.tmp", "file")
+	checkNoError(t, os.MkdirAll(obstacle, 0o700))
+	tip, retraction := f.signFrame(secret, frameTip, 0, 9), f.signFrame(secret, frameRetraction, 1, 9)
+	f.appendUnindexed(retraction)
+	f.reopenLog() // This starts a new segment.
+	f.appendUnindexed(tip)
+	f.removeBefore(1)
+	if f.Close() == nil {
+		t.Error("the stop does not report the unwritten archive")
+	}
+	checkNoError(t, os.Remove(obstacle))
+	f.Log = nil
+	f.reopenLog()
+	entry, exists, err := f.FindEntry(tip.ID())
+	if !exists {
+		t.Fatalf("the tip is missing, with error %v", err)
+	}
+	var violation error
+	if entry.Annotation.Status != client.StatusRetracted {
+		violation = fmt.Errorf("the tip has the status %q", entry.Annotation.Status)
+	}
+	knownbug.ExpectFailure(t, "full-disk-loses-retraction-of-pin", violation)
 }
 
 func waitUntil(t *testing.T, description string, isTrue func() bool) {
