@@ -15,7 +15,7 @@ cover and drop as first hops made it 10%, while three quarters of the trees arri
 | Change | All relay | A quarter behind NAT |
 |---|---|---|
 | None | 15.2% (17.9) | |
-| Relays also measure the leaf layer, and `max_burst_size` is half of the [tree limit](../../docs/model.md#the-tree-limit), here 5 | 3.1% (4.6) | 14.4% (17.0) |
+| Relays also measure the leaf layer, and `max_burst_size` is half of the [tree limit](../../docs/model.md#single-tips), here 5 | 3.1% (4.6) | 14.4% (17.0) |
 | That measurement allows for the 30% of the cells that colluders can hide | 1.9% (3.1) | 6.8% (8.7) |
 | The outbox [enforces the tree limit](../tree-limit-and-window-bursts.md), whatever the estimates say | 0.4% (1.1) | **1.4% (2.4)** |
 

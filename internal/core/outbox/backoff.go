@@ -52,8 +52,6 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 	count := outbox.conditions.ArrivalProbability
 	if outbox.needsMerge(sent) {
 		count *= float64(outbox.Roster.Parameters.GetMaxCopyCount())
-	} else if outbox.hasTreeLimit(sent) {
-		count = outbox.getTreeCharge()
 	}
 	count *= float64(sent.burst.size)
 	// A channel's account has paid for the first burst of each broadcast, so a long queue alone defers nothing.

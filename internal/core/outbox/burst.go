@@ -37,15 +37,6 @@ func computeWindowSuccess(parameters roster.Parameters, hopSuccess float64) floa
 	return mergeProbability * parameters.Fanout[stemLength:].PathProbability(hopSuccess)
 }
 
-// ComputeWindowBurstSize returns the number of windows of which about one is released when each hop succeeds
-// with probability hopSuccess, up to max_burst_size. Overlapping those adds few releases to sending them in turn.
-func ComputeWindowBurstSize(parameters roster.Parameters, hopSuccess float64) int {
-	if parameters.MergeLayer == 0 {
-		return 1
-	}
-	return int(min(math.Round(1/computeWindowSuccess(parameters, hopSuccess)), float64(parameters.MaxBurstSize)))
-}
-
 // isInAnonymousChannel reports whether the evidence against the sender of e adds up with
 // that of other broadcasts.
 func (e *entry) isInAnonymousChannel() bool {
@@ -60,27 +51,26 @@ func (e *entry) hasOtherEvidence() bool {
 	return e.isInAnonymousChannel() || e.isLinkable || e.deferral != deferral{} || e.Message.Form() == message.FormRenewed
 }
 
+// needsMerge holds for every anonymous broadcast. The leaves show which trees without a merge have arrived, and no
+// node can tell which of its tips colluders link, and so add up (journal/bugs/fake-load-links-single-tips.md).
 func (outbox *Outbox) needsMerge(due *entry) bool {
-	return outbox.Roster.Parameters.MergeLayer != 0 && (due.hasOtherEvidence() || due.isAtTreeLimit)
+	return outbox.Roster.Parameters.MergeLayer != 0 && (outbox.isAnonymous(due) || due.hasOtherEvidence())
 }
 
-// getBurstSize returns the attempts of the burst that is due. A merged attempt has several copies
-// itself, and a second one would show whether the first failed, which only a lone one-shot broadcast
-// has the budget for.
+// getBurstSize returns the attempts of the burst that is due. The number of windows follows from
+// failures and not from a measured loss, so colluders cannot raise it for a series of tips.
 func (outbox *Outbox) getBurstSize(due *entry) int {
-	if outbox.needsMerge(due) && !due.hasOtherEvidence() {
-		return max(min(outbox.conditions.WindowBurstSize, outbox.getLimits().MaxWindowCount), 1)
-	}
-	if outbox.needsMerge(due) && due.isInAnonymousChannel() {
-		return outbox.Roster.Parameters.CountChannelWindows(due.burstCount)
-	}
-	if outbox.needsMerge(due) {
+	windowCount := outbox.Roster.Parameters.CountChannelWindows(due.burstCount)
+	switch {
+	case !outbox.needsMerge(due):
+		return outbox.conditions.BurstSize
+	case due.isInAnonymousChannel():
+		return windowCount
+	case due.hasOtherEvidence():
 		return 1
 	}
-	if outbox.hasTreeLimit(due) {
-		return max(min(outbox.getTaperedBurstSize(due), outbox.countRemainingTrees(due)), 1)
-	}
-	return outbox.conditions.BurstSize
+	// A corrupt monitor raises the colluders' share of the pools by leaving out honest relays.
+	return min(windowCount, outbox.Roster.GetSingleTipLimits(outbox.getAbsentShare()).MaxWindowCount)
 }
 
 // fitsOffer confines an anonymous channel to one lane. More of its releases in a round would show the desk's public tree rate.

@@ -30,8 +30,6 @@ type entry struct {
 	transmission
 	// networkTipCount is Inbox.CountFirstMessages at its latest burst, or else when the entry was added.
 	networkTipCount uint64
-	// unmergedTreeCount is the trees outside windows that this process has given it.
-	unmergedTreeCount int
 	// isLinkable: it is a one-shot broadcast that its time may link to earlier ones (linkable.go).
 	isLinkable bool
 	// isOutcomeUnstored: the entry is final, but would be pending after a restart.
@@ -88,8 +86,6 @@ type transmission struct {
 	windowID message.ID
 	// prepaidBits is what its channel has paid for a first attempt that is still to come.
 	prepaidBits float64
-	// isAtTreeLimit: it is a one-shot broadcast that may have no more bursts without a merge.
-	isAtTreeLimit bool
 
 	// withToken is the message with its token, if it has one.
 	withToken *message.Message

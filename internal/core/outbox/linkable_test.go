@@ -15,6 +15,11 @@ func (f *fixture) offerWindow() relay.Content {
 	return f.TakeAttempt(offer)
 }
 
+// submitUnlimited returns a broadcast that travels in trees without a merge.
+func (f *fixture) submitUnlimited(channel string) *message.Message {
+	return f.submitMany(outbox.Submission{Payload: tip, Channel: channel, IsUnlimited: true}, 1)[0]
+}
+
 func (f *fixture) receiveForeignTips(count int) {
 	for range count {
 		f.receive(f.signForeignMessage())
@@ -22,7 +27,7 @@ func (f *fixture) receiveForeignTips(count int) {
 }
 
 func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
-	for tipsPerRound, expected := range map[int][][]int{0: {{2, 3, 4, 5}}, 20: {{2}, {3}, {4}, {5}}} {
+	for tipsPerRound, expected := range map[int][][]int{0: {{0}, {1}, {2, 3, 4, 5}}, 20: {{0}, {1}, {2}, {3}, {4}, {5}}} {
 		for _, isRestart := range []bool{false, true} {
 			f := newMergingFixture(t)
 			sent := f.submitMany(outbox.Submission{Payload: tip}, 6)
@@ -34,9 +39,7 @@ func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
 			}
 			var windows [][]int
 			for content := f.offerWindow(); content.Message != nil; content = f.offerWindow() {
-				if f.receiveForeignTips(tipsPerRound); !content.IsMerged {
-					continue
-				}
+				f.receiveForeignTips(tipsPerRound)
 				indexes := []int{slices.Index(sent, content.Message)}
 				for _, sharer := range content.Successors {
 					indexes = append(indexes, slices.Index(sent, sharer))
@@ -65,49 +68,12 @@ func TestTipWithASecretSharesNoWindow(t *testing.T) {
 	}
 }
 
-func TestUnmergedBroadcastsStayWithinAShareOfTheNetworksTips(t *testing.T) {
-	const submissionCount = 10 // The tree limit permits no more.
-	for otherCount, expected := range map[int]int{0: 2, 9: 6, 20: submissionCount} {
-		f, unmergedCount := newMergingFixture(t), 0
-		for range submissionCount {
-			sent := f.submit("")
-			if !f.offerWindow().IsMerged {
-				unmergedCount++
-			}
-			f.receive(sent)
-			f.receiveForeignTips(otherCount)
-		}
-		if unmergedCount != expected {
-			t.Errorf("with %d other tips after each, %d of %d had no window; expected %d", otherCount, unmergedCount, submissionCount, expected)
-		}
-	}
-}
-
-// Colluders know their own tips, so those hide none of the desk's.
-// The limit is 10 trees.
-func TestSeriesOfTipsKeepsTheTreeLimitUnderAFakeLoad(t *testing.T) {
-	const fakeTipCount = 20
-	for burstSize, expected := range map[int][]int{3: {3, 2, 2, 1, 1, 1, 0, 0}, 7: {7, 3, 0, 0, 0}} {
-		f := newMergingFixture(t)
-		var treeCounts []int
-		for range expected {
-			sent := f.submit("")
-			treeCounts = append(treeCounts, max(f.takeBurst(outbox.Conditions{BurstSize: burstSize}, 10), 0))
-			f.receive(sent)
-			f.receiveForeignTips(fakeTipCount)
-		}
-		if !slices.Equal(treeCounts, expected) {
-			t.Errorf("with bursts of %d, the tips had %v trees without a merge; expected %v", burstSize, treeCounts, expected)
-		}
-	}
-}
-
 func TestNewBurstTakesTurnsWithoutProlongingAnother(t *testing.T) {
 	f := newMergingFixture(t)
 	f.SetConditions(outbox.Conditions{BurstSize: 3, AdmissionProbability: 1})
-	first := f.submit("")
+	first := f.submitUnlimited("a")
 	f.runUntil(1)
-	second := f.submit("")
+	second := f.submitUnlimited("b")
 	f.runUntil(6)
 	f.assertAttempts(first, 1, 3)
 	f.assertAttempts(second, 2, 4)
@@ -115,7 +81,7 @@ func TestNewBurstTakesTurnsWithoutProlongingAnother(t *testing.T) {
 
 func TestMessageGetsOneTreeOfATurn(t *testing.T) {
 	f := newMergingFixture(t)
-	expected, offer := []*message.Message{f.submit(""), f.submit(""), nil}, f.buildOffer()
+	expected, offer := []*message.Message{f.submitUnlimited("a"), f.submitUnlimited("b"), nil}, f.buildOffer()
 	for index, sent := range expected {
 		if f.TakeAttempt(offer).Message != sent {
 			t.Errorf("tree %d of the turn has the wrong content", index)

@@ -82,7 +82,7 @@ func TestLinkedBroadcastTravelsInAWindowAfterARestart(t *testing.T) {
 			offer.MergedReleaseAt = offer.ReleaseAt
 			content = f.TakeAttempt(offer)
 		}
-		if content.Message == nil || content.IsMerged != isLinked {
+		if content.Message == nil || !content.IsMerged || f.stored.Records[0].IsLinked != isLinked {
 			t.Errorf("with IsLinked %t, the attempt is %+v", isLinked, content)
 		}
 	}

@@ -5,9 +5,9 @@ import "math"
 // SingleTipLimits keep a single tip within MaxNamedShare for PromisedBurstCount bursts. They follow from
 // the roster and the share of absent relays, so no member can raise them by what it drops or reports.
 type SingleTipLimits struct {
-	// MaxTreeCount bounds the trees without a merge over all bursts.
+	// MaxTreeCount is the trees without a merge that a tip which an earlier release has stored may have had.
 	MaxTreeCount int
-	// MaxWindowCount bounds the windows of each later burst.
+	// MaxWindowCount bounds the windows of each burst.
 	MaxWindowCount int
 	// HasTooFewRelays: no limits are low enough, but they would be if all members relayed.
 	HasTooFewRelays bool

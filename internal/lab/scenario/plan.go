@@ -233,7 +233,8 @@ func (scenario *Scenario) Expand() (*Plan, error) {
 func (plan *Plan) GetLeastRetryLatency(number int) time.Duration {
 	treeDuration := estimateReleaseDelay(plan.Parameters) - roster.ToDuration(plan.Parameters.RoundMs)
 	planned, parameters := plan.Submissions[number], plan.Parameters
-	if parameters.MergeLayer != 0 && planned.Channel != None && !planned.IsUnlimited && parameters.MaxChannelLength > 1 {
+	isLarge := plan.HasLargeNetworkRules || plan.PeerCount >= roster.MinAnonymousMemberCount
+	if parameters.MergeLayer != 0 && !planned.IsUnlimited && (isLarge || planned.Channel != None && parameters.MaxChannelLength > 1) {
 		treeDuration += roster.ToDuration((parameters.MergeWindow - 1) * parameters.RoundMs)
 	}
 	return 2*treeDuration + roster.ToDuration(plan.Parameters.RetryDelayMs)

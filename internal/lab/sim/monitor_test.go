@@ -135,10 +135,14 @@ func TestPaceFollowsTheLoadAndTheDirectory(t *testing.T) {
 		rate = 0.5
 		payload_size = 64
 		channel_share = 0.5
+		# These tips need no window, which would hide them from the monitor for 12 s of the quiet pace.
 		[[phase]]
 		duration_s = 15
 		rate = 10
 		payload_size = 64
+		channel_share = 1
+		channel_length = 1
+		unlimited = true
 		[[phase]]
 		duration_s = 115
 		rate = 0.5

@@ -33,7 +33,12 @@ type copyTrace struct {
 	receptions []observation.Cell
 }
 
-// findMergedMessages takes every channel of a permitted length for an anonymous one.
+// hasTrees reports whether seen is known to have had a tree outside a window.
+func hasTrees(log *observation.Log, seen *observation.Message) bool {
+	return log.Disclosure != nil && len(log.Disclosure.TreeRounds[seen.ID]) > 0
+}
+
+// findMergedMessages takes every channel of a permitted length for an anonymous one. So is a single tip in a large network.
 func findMergedMessages(log *observation.Log) []bool {
 	lengths, isMerged := map[string]uint32{}, make([]bool, len(log.Messages))
 	for _, seen := range log.Messages {
@@ -41,7 +46,7 @@ func findMergedMessages(log *observation.Log) []bool {
 	}
 	for index, seen := range log.Messages {
 		parameters, length := log.Roster.Parameters, lengths[seen.Tag]
-		isMerged[index] = parameters.MergeLayer != 0 && length > 1 && length <= parameters.MaxChannelLength
+		isMerged[index] = parameters.MergeLayer != 0 && (length > 1 || log.Roster.IsLarge() && !hasTrees(log, seen)) && length <= parameters.MaxChannelLength
 	}
 	return isMerged
 }

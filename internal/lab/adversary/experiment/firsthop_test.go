@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"testing"
 
-	"treecast/internal/format/roster"
 	"treecast/internal/lab/adversary"
 	"treecast/internal/lab/adversary/control"
 	"treecast/internal/lab/checker"
@@ -44,9 +43,9 @@ func TestAdaptiveSparingDoesNotDependOnTheWorkerCount(t *testing.T) {
 	}
 }
 
-// checkTreeLimit returns an error if retried single tips get more trees outside windows, on average,
-// than the smallest network with the promise and with natShare permits.
-func checkTreeLimit(t *testing.T, natShare float64) error {
+// checkWindowsOnly returns an error if a retried single tip gets a tree outside a window
+// in the smallest network with the promise and with natShare.
+func checkWindowsOnly(t *testing.T, natShare float64) error {
 	t.Helper()
 	plan := scenariotest.ParsePlan(t, fmt.Sprintf(`
 		peers = 128
@@ -56,7 +55,7 @@ func checkTreeLimit(t *testing.T, natShare float64) error {
 		large_network_size = 1000
 		network = {round_trip_ms = 50, nat_share = %.2f}
 		adversary = {share = 0.2, all_relays = true, behavior = "covert", count = 257}
-		control = {failed_bursts = 5}
+		control = {failed_bursts = 5, disclose_trees = true}
 		phase = [{duration_s = 2, burst_share = 0.8, payload_size = 8}]
 		[parameters]
 		fanout = [1, 1, 1, 1, 1, 1, 1, 1, 1, 3]
@@ -80,32 +79,26 @@ func checkTreeLimit(t *testing.T, natShare float64) error {
 	if err != nil || len(result.Report.StoredBroadcasts) < 50 {
 		t.Fatalf("expected 50 accepted broadcasts; the error is %v", err)
 	}
-	meanCount := 0.0
-	for _, accepted := range result.Report.StoredBroadcasts {
-		for _, size := range controller.ListBurstSizes(accepted.ID) {
-			if size > 1 {
-				meanCount += float64(size) / float64(len(result.Report.StoredBroadcasts))
-			}
+	for _, stored := range result.Report.StoredBroadcasts {
+		burstCount, treeRounds := controller.CountBursts(stored.ID), controller.GetDisclosure().TreeRounds[stored.ID.String()]
+		if burstCount <= plan.Control.FailedBurstCount || len(treeRounds) > 0 {
+			return fmt.Errorf("tip %s had %d bursts and %d trees outside windows; expected over %d and none",
+				stored.ID, burstCount, len(treeRounds), plan.Control.FailedBurstCount)
 		}
-	}
-	const memberCount = roster.MinAnonymousMemberCount
-	limit := plan.Parameters.ComputeTreeLimit(memberCount, int(memberCount*(1-natShare)))
-	if t.Logf("%.1f trees per tip", meanCount); meanCount < 2 || meanCount > float64(limit) {
-		return fmt.Errorf("a tip had %.1f trees in bursts; expected 2 to %d", meanCount, limit)
 	}
 	return nil
 }
 
 func TestColludersCannotHideArrivalsFromASender(t *testing.T) {
 	t.Parallel()
-	if err := checkTreeLimit(t, 0); err != nil {
+	if err := checkWindowsOnly(t, 0); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestTreeLimitHoldsIfAQuarterCannotRelay(t *testing.T) {
+func TestTipsKeepToWindowsIfAQuarterCannotRelay(t *testing.T) {
 	t.Parallel()
-	if err := checkTreeLimit(t, 0.25); err != nil {
+	if err := checkWindowsOnly(t, 0.25); err != nil {
 		t.Error(err)
 	}
 }

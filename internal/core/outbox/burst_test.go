@@ -1,0 +1,108 @@
+package outbox_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
+)
+
+// newMergingFixture has the default parameters of the smallest network with the promise.
+func newMergingFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+		parameters.RenewableMessages, parameters.WindowSkipPercent = 0, 0
+	}).Roster)
+	return f
+}
+
+// takeBurst returns the length of the next burst, up to maxCount. It is negative for windows.
+func (f *fixture) takeBurst(conditions outbox.Conditions, maxCount int) (count int) {
+	conditions.AdmissionProbability = 1
+	f.SetConditions(conditions)
+	for deadline := f.round + 100; f.round < deadline && max(count, -count) < maxCount; f.store() {
+		f.round++
+		f.Inbox.Tick(f.getTime(), true)
+		f.Tick(f.getTime())
+		offer := f.buildOffer()
+		offer.MergedReleaseAt = offer.ReleaseAt
+		switch content := f.TakeAttempt(offer); {
+		case content.IsMerged:
+			count--
+		case content.Message != nil:
+			count++
+			f.RecordEmission(f.getTime().Local, content.Message)
+		case count != 0:
+			return count
+		}
+	}
+	return count
+}
+
+func TestAnonymousTipTravelsOnlyInWindows(t *testing.T) {
+	for name, test := range map[string]struct {
+		submission outbox.Submission
+		burstSize  int
+		expected   []int
+	}{
+		"single tip":        {outbox.Submission{}, 3, []int{-1, -1, -2, -3, -4, -5, -5}},
+		"raised burst size": {outbox.Submission{}, 7, []int{-1, -1, -2, -3, -4, -5, -5}},
+		"channel":           {outbox.Submission{Channel: "a"}, 5, []int{-1, -1, -2, -3}},
+		"unlimited channel": {outbox.Submission{Channel: "a", IsUnlimited: true}, 5, []int{5, 5}},
+	} {
+		f := newMergingFixture(t)
+		test.submission.Payload = tip
+		f.submitMany(test.submission, 1)
+		var actual []int
+		for range test.expected {
+			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: test.burstSize}, 10))
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: bursts of %v; expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
+	for absentPercent, expected := range map[int][]int{10: {-1, -1, -2, -3}, 30: {-1, -1, -2, -2}, 35: {-1, -1, -1, -1}} {
+		f := newMergingFixture(t)
+		findings := availability.Findings{IssuedAt: f.getTime().Network}
+		for rank := range f.Roster.RelayCount() * absentPercent / 100 {
+			findings.Absent = append(findings.Absent, f.Roster.Relay(rank))
+		}
+		bitmap := availability.SignBitmap(f.Roster, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), findings)
+		f.submit("")
+		var actual []int
+		for range expected {
+			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: 7, Bitmap: bitmap}, 10))
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("with %d%% of the relays absent: bursts of %v; expected %v", absentPercent, actual, expected)
+		}
+	}
+}
+
+// Colluders know their own tips, so those hide none of the desk's. They also link a series across pauses and restarts.
+func TestSeriesOfTipsGetsNoTreeUnderAFakeLoad(t *testing.T) {
+	for _, fakeTipCount := range []int{0, 20} {
+		f := newMergingFixture(t)
+		for index := range 12 {
+			sent := f.submit("")
+			if actual := f.takeBurst(outbox.Conditions{BurstSize: 7}, 10); actual != -1 {
+				t.Errorf("with %d fake tips after each, tip %d has a burst of %d; expected one window", fakeTipCount, index, actual)
+			}
+			f.receive(sent)
+			if f.receiveForeignTips(fakeTipCount); index%4 == 3 {
+				f.confirmSpread()
+				f.runUntil(f.round + 400)
+				f.restart()
+				f.Tick(f.getTime())
+			}
+		}
+	}
+}
