@@ -1,4 +1,4 @@
-# Open in part: recorded cells can be replayed after a majority's time steps back
+# Recorded cells could be replayed after a majority's time steps back
 
 **Found** while fixing [the cut-off relay](cut-off-relay-forwards-replays.md). Most relays must restart together with clocks that are over a minute behind, which is beyond the fault bound,
 and colluders cannot cause it. Running relays did not follow a step of all their clocks by 100 s.
@@ -13,15 +13,22 @@ In `core/restarted_relay_forwards_replays`, two killed relays dropped none of 16
 
 **Cost.** Up to 4 MB of memory per relay, and twice that after a step or a restart. Up to 8 MiB of disk, and one write per batch. The file tells whoever seizes a relay which cells it has received.
 
-**Still open** for cells that the file lacks: those before a power failure that the kernel had not written, those since a snapshot of the machine or while the disk failed, and those that are over about 10 hours old.
-Never reusing a round would stop all tips for as long as the step. A sync before every batch would stop relaying on a slow disk, and was not built.
+**Fixed for power failures.** The file was not synced, so it lost up to 30 s of cells. Its writer now syncs whenever its queue is empty, outside the core, so a slow disk stops no relaying.
+That costs one sync per batch, at moments that the public schedule gives. `TestHeaderFileSurvivesAPowerFailure` fails without it. No real power failure was tested.
+
+**What remains** needs most relays to be faulty at once, and is no rate that colluders can raise.
+
+- A power failure loses the batch whose sync is in progress. A replay then crosses one honest relay of the tips in flight, as if that relay colluded.
+- A relay whose disk fails keeps no record. It is faulty, and answers no probes.
+- A machine that is restored from a snapshot, and started with the snapshot's time, has the state of its first run. It must mix that run's cells, so it mixes their replays too. No rule can prevent that, and neither option below would.
+- The file covers about 10 hours. Network time never steps back beyond the activation of the roster in force.
 
 **Attempts with checkpoints.** Neither was kept. Both ran in the simulator on 6 schedules with 5 seeds each: 12 peers under load, of which 30% to 100% restart with clocks that are 5 or 60 minutes behind. Without either, all 30 runs keep the promises.
 
 | Option | Result |
 |---|---|
 | A relay mixes no round over a minute before its newest checkpoint | 10 of 30 runs keep the promises, and none with a majority that is an hour behind. Two directories could also stop all delivery with one wrong time |
-| A node whose clock is 1 minute to 15 hours behind its newest stored checkpoint starts after it, by a multiple of 15 minutes | 30 of 30, and real relays dropped all 234 replayed cells as late. But `time-passes-a-moment-from-before-a-step` took over 55 s to simulate on 2 of 3 seeds, against 8 s. That suggests a slow recovery, whose cause was not found. It is the option to pursue |
+| A node whose clock is 1 minute to 15 hours behind its newest stored checkpoint starts after it, by a multiple of 15 minutes | 30 of 30, and real relays dropped all 234 replayed cells as late. But `time-passes-a-moment-from-before-a-step` took over 55 s to simulate on 2 of 3 seeds, against 8 s. That was the simulator's wall time, and its cause was not found. The option also lets one wrong stored time outlast every restart, and the sync covers the same cells |
 
 **Tests.** `TestRelayForwardsNoReplayAfterAMajorityStepsBack` and `TestRestartedRelayForwardsNoReplayAfterAMajorityStepsBack`.
-`TestRelayThatLostItsHistoryForwardsNoReplayAfterAMajorityStepsBack` is an expected failure.
+`TestRelayThatLostItsHistoryForwardsNoReplayAfterAMajorityStepsBack` is an expected failure, and stands for the snapshot.

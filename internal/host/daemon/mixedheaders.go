@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"treecast/internal/core/relay"
 	"treecast/internal/host/store"
@@ -26,6 +27,8 @@ type headerFile struct {
 	path      string
 	logger    *slog.Logger
 	isFailing bool
+	// syncFile is nil outside tests.
+	syncFile func(*os.File) error
 }
 
 // readHeaders returns node.Config.MixedHeaders.
@@ -48,7 +51,7 @@ func (file *headerFile) writeQueued(ctx context.Context, queue <-chan []relay.He
 		select {
 		case <-ctx.Done():
 		case prefixes := <-queue:
-			err := file.appendHeaders(prefixes)
+			err := file.appendHeaders(prefixes, len(queue) == 0) // A slow disk gets one sync for all batches that wait.
 			if err != nil && !file.isFailing {
 				file.logger.Warn("cannot write the history of mixed cells", "error", err)
 			}
@@ -57,8 +60,9 @@ func (file *headerFile) writeQueued(ctx context.Context, queue <-chan []relay.He
 	}
 }
 
-// appendHeaders overwrites a torn last entry, and rotates the file at maxHeaderFileSize. It does not sync.
-func (file *headerFile) appendHeaders(prefixes []relay.HeaderPrefix) error {
+// appendHeaders overwrites a torn last entry, and rotates the file at maxHeaderFileSize. The file
+// needs syncs, because a power failure is also the likeliest cause of a clock that has stepped back.
+func (file *headerFile) appendHeaders(prefixes []relay.HeaderPrefix, needsSync bool) error {
 	var content []byte
 	for _, prefix := range prefixes {
 		content = binary.BigEndian.AppendUint64(content, uint64(prefix))
@@ -71,8 +75,22 @@ func (file *headerFile) appendHeaders(prefixes []relay.HeaderPrefix) error {
 	if err == nil {
 		_, err = output.WriteAt(content, info.Size()-info.Size()%headerPrefixSize)
 	}
-	if err = errors.Join(err, output.Close()); err != nil || info.Size()+int64(len(content)) < maxHeaderFileSize {
+	isFull := err == nil && info.Size()+int64(len(content)) >= maxHeaderFileSize
+	if err == nil && (needsSync || isFull || info.Size() == 0) {
+		err = file.syncOutput(output, info.Size() == 0)
+	}
+	if err = errors.Join(err, output.Close()); err != nil || !isFull {
 		return err
 	}
 	return store.RenameFile(file.path, file.path+previousFileSuffix)
+}
+
+func (file *headerFile) syncOutput(output *os.File, isNew bool) error {
+	if file.syncFile != nil {
+		return file.syncFile(output)
+	}
+	if err := output.Sync(); err != nil || !isNew {
+		return err
+	}
+	return store.SyncDirectory(filepath.Dir(file.path))
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -36,6 +37,21 @@ func TestHeaderFileSurvivesATornEntryAndRotates(t *testing.T) {
 		if actual := file.readHeaders(); !slices.Equal(actual, slices.Concat(ends[:1], filler, ends[1:])) {
 			t.Errorf("read %d prefixes; expected %d between %v", len(actual), len(filler), ends)
 		}
+	}
+}
+
+func TestHeaderFileSurvivesAPowerFailure(t *testing.T) {
+	syncedSize := int64(0)
+	file := &headerFile{path: filepath.Join(t.TempDir(), "cells"), logger: slog.New(slog.DiscardHandler), syncFile: func(output *os.File) (err error) {
+		syncedSize, err = output.Seek(0, io.SeekEnd)
+		return err
+	}}
+	writeAtStop(file, []relay.HeaderPrefix{1}, []relay.HeaderPrefix{2, 3})
+	if err := os.Truncate(file.path, syncedSize); err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := file.readHeaders(), []relay.HeaderPrefix{1, 2, 3}; !slices.Equal(actual, expected) {
+		t.Errorf("read %v; expected %v", actual, expected)
 	}
 }
 
