@@ -1,11 +1,21 @@
-# Open: an epoch needs a checkpoint that only colluders hold
+# An epoch needed a checkpoint that only colluders held
 
-Found by the random fault schedule 44006978, far beyond the fault bound: 31% collude, and every honest node is either frozen or erased.
+**Found by** the random fault schedules 44006978 and 82000228, in which many disks are erased. By reading, one corrupt directory could cause it too, by showing a checkpoint to the operator alone.
 
-**Cause.** The next epoch keeps four positions whose checkpoint only colluders have, and they serve nothing. No honest node can verify the chain across those positions, so nothing is accepted any more.
-The checker reports no lost tip. An epoch that discards the history should end it, but that was not run.
+**Symptom.** The new epoch signs 32 checkpoints, replicates nothing and halts.
 
-**No fix was tried.** The operator's command checks for holders only up to the replicated position, and believes a relay's claim. The simulator's operator does not check at all.
-Starting from the last replicated checkpoint after a lost quorum would not depend on such claims.
+**Cause.** Its base has unreplicated positions whose checkpoint only colluders have, and they serve nothing. `appoint` believed their claims, and returned at the first checkpoint.
 
-Expected failure: `TestOpenSchedulesKeepThePromises`.
+**Fix.** `appoint` returns once most relays have confirmed the base. If they have not after 15 s, although a quorum of the new directories works and reaches most relays, it signs a further epoch from the last replicated position.
+The checkpoint that lists that position has the hash of the index, so no channel ends. Holders of the void tips offer them again. The rule depends on no relay's claim.
+
+The simulator's operator does the same, but only if no honest peer has those positions, so that the further epoch hides no other bug.
+
+| Option | Verdict |
+|---|---|
+| Always start from the last replicated position | Every appointment would void tips, and list them again |
+| Count a position only if more relays claim it than can collude | Under load, that is never true of the newest checkpoint |
+
+**Tests.** `TestFurtherEpochVoidsABaseThatIsWithheld`, and the schedules `epoch-needs-withheld-checkpoint` and `erased-disks-stall-the-chain`.
+
+**Cost.** Under load, `appoint` waits for one more round of confirmations. Colluders can delay an appointment by 15 s. If the floor has reached the replicated position, the further epoch rebuilds the index.

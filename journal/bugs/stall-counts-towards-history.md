@@ -8,6 +8,8 @@
 
 **Fix.** The age counts from at most 5 s before that checkpoint is itself replicated. This changes the sequencer's results, and a directory that replays its log after an upgrade must compute the same checkpoints. A spare bit of the reports therefore switches the rule on, once all directories have it.
 
+[A step of network time](floor-passes-within-the-history.md) needed a second rule.
+
 **Test.** `TestStallDoesNotCountTowardsTheHistory`.
 
 **Cost.** Relays keep those tips for as much longer as the stall has lasted. A corrupt directory can clear the bit, and so restore the earlier rule.

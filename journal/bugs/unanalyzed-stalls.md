@@ -1,11 +1,11 @@
-# Open: two random schedules stall
+# Open: cells fill thin uplinks, and stall the chain
 
-Found by sweeps under the tighter checks. No cause has been traced, and none lost an accepted tip. Of the 1,000 schedules from seed 90000001, 998 passed at 1dc6569b;
-the other failure is [an early floor](floor-passes-within-the-history.md).
+**Found by** sweeps of random schedules under the tighter checks. No accepted tip was lost.
 
-| Schedule | What happens | With the seeds 1 to 5 |
-|---|---|---|
-| 82000228 | 40% of the disks are erased while 39% of the peers are paused. Nodes stay `backlogged`, and tips pending, for 20 minutes | One seed stalls, at 25a6ab51 too |
-| 82000229 | After an overload on uplinks of 3 Mbit/s under permanent tokens, answers take minutes, and a returning peer gets tips after over 30 s | One seed gets no more checkpoints, at 25a6ab51 too. The other four break only rules that 25a6ab51 did not check |
+**Symptom.** In 82000229, 32 peers with uplinks of 3 Mbit/s get 90 tips a second under permanent tokens. Answers take minutes, and a returning peer gets tips after over 30 s.
 
-Expected failures, in `TestOpenSchedulesKeepThePromises`: `erased-disks-stall-the-chain.toml` and `overload-delays-answers.toml`.
+**Cause.** The tokens admit more trees than the uplinks carry. Their datagrams took 296 MB against 63 MB for all links, 2,249 links were replaced, and the directories signed 25 checkpoints in 290 s.
+
+The same sweeps found two other stalls, which are fixed: [an epoch needed a withheld checkpoint](epoch-needs-withheld-checkpoint.md) in 82000228, and stored public tips never left while tokens were required in 90000649.
+
+Expected failure: `overload-delays-answers.toml` in `TestOpenSchedulesKeepThePromises`.

@@ -14,7 +14,6 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/host/wait"
 )
 
 const (
@@ -28,7 +27,11 @@ const (
 	maxHandoverAttemptCount = 3
 )
 
-var errIndexUnreachable = errors.New("no holder of the index reaches most relays")
+// Relays only claim to have the index and the base. A further epoch repairs one that a false claim has stalled.
+var (
+	errIndexUnreachable = errors.New("no holder of the index reaches most relays")
+	errBaseUnreplicated = errors.New("most relays cannot get the last tips of the previous epoch")
+)
 
 // Appointment is the operator's decision on the next set of directories.
 type Appointment struct {
@@ -52,6 +55,9 @@ type Appointment struct {
 	RebuildsIndex bool
 	// DiscardsHistory selects chain.Header.WithoutHistory even if relays claim to have the history.
 	DiscardsHistory bool
+
+	// voidsUnreplicated follows errBaseUnreplicated.
+	voidsUnreplicated bool
 }
 
 // CheckCount returns an error unless an epoch can have count directories.
@@ -63,7 +69,7 @@ func CheckCount(count int) error {
 }
 
 // Publish signs the next epoch, gives it to the relays, and waits until its directories have signed a
-// checkpoint. It returns the epoch with an error too, once that has been signed. If they cannot get the index, a further epoch rebuilds it.
+// checkpoint. It returns the epoch with an error too, once that has been signed. If they cannot get the index or replicate the base, it signs a further epoch.
 func (appointment Appointment) Publish(ctx context.Context) (*chain.Epoch, error) {
 	lock, err := appointment.Record.lock()
 	if err != nil {
@@ -71,13 +77,21 @@ func (appointment Appointment) Publish(ctx context.Context) (*chain.Epoch, error
 	}
 	defer lock.Close()
 	epoch, err := appointment.publishEpoch(ctx)
-	if !errors.Is(err, errIndexUnreachable) {
-		return epoch, err
+	members := ListMembers(epoch)
+	appointment.ChooseMembers = func([]roster.Index) ([]roster.Index, error) { return members, nil }
+	for {
+		switch {
+		case errors.Is(err, errIndexUnreachable) && !appointment.RebuildsIndex:
+			appointment.RebuildsIndex = true
+		case errors.Is(err, errBaseUnreplicated) && !appointment.voidsUnreplicated:
+			appointment.voidsUnreplicated = true
+		default:
+			return epoch, err
+		}
+		var next *chain.Epoch
+		next, err = appointment.publishEpoch(ctx)
+		epoch = cmp.Or(next, epoch)
 	}
-	appointment.RebuildsIndex = true
-	appointment.ChooseMembers = func([]roster.Index) ([]roster.Index, error) { return ListMembers(epoch), nil }
-	rebuilding, err := appointment.publishEpoch(ctx)
-	return cmp.Or(rebuilding, epoch), err
 }
 
 func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, error) {
@@ -205,6 +219,9 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 		}
 	}
 	source, now := chain.IndexInherited, survey.getNetworkTime()
+	if appointment.voidsUnreplicated && survey.hasUnreplicatedBase() {
+		base, source = base.CutAtReplicated(survey.findLastReplicated(ctx, base))
+	}
 	isQuorumLost, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded))
 	// Without a quorum, the directories cannot sign a checkpoint again that all relays have lost.
 	if lacksQuorum && (!isQuorumLost || survey.hasHistory(base)) {
@@ -251,6 +268,18 @@ func (survey *Survey) findBase(ctx context.Context) (chain.Header, error) {
 		isDisputed = len(hashes) > 1
 	}
 	return base, nil
+}
+
+// findLastReplicated returns the header of the checkpoint that lists the last replicated position of base, or nil.
+func (survey *Survey) findLastReplicated(ctx context.Context, base chain.Header) *chain.Header {
+	earlier := survey.caller.newSurvey()
+	earlier.callRelays(ctx, survey.listAllAnswering(), Request{Position: new(max(base.ReplicatedEnd, 1) - 1)})
+	for _, report := range earlier.reports {
+		if checkpoint := survey.verifyCheckpoint(report); checkpoint != nil && checkpoint.ExtendHistoryHash() == base.ReplicatedHash {
+			return &checkpoint.Header
+		}
+	}
+	return nil
 }
 
 // findHeldBase returns base if each of its positions has a holder, and otherwise the newest head of a relay of which that is true, if any.
@@ -336,31 +365,4 @@ func (survey *Survey) hasIndex(ctx context.Context, base chain.Header, needsMajo
 		}
 	}
 	return false
-}
-
-// isIndexUnreachable reports whether a quorum of the epoch's directories reaches most relays, and no holder of their index does.
-func (survey *Survey) isIndexUnreachable(ctx context.Context, epoch *chain.Epoch) bool {
-	connected := slices.DeleteFunc(survey.listAnswering(ListMembers(epoch)), func(member roster.Index) bool { return survey.reports[member].IsCutOff })
-	return epoch.IndexSource == chain.IndexInherited && epoch.Base.Listed.End > epoch.Base.IndexStart && survey.Epoch.ID() == epoch.ID() &&
-		len(connected) >= epoch.GetTerm().GetQuorum() && !survey.hasIndex(ctx, epoch.Base, true)
-}
-
-func (survey *Survey) waitUntilSigning(ctx context.Context, relays []roster.Index, epoch *chain.Epoch) error {
-	for indexReachableAt := time.Now(); ; {
-		survey.callRelays(ctx, relays, Request{Epoch: epoch.Bytes()})
-		switch {
-		case survey.Epoch.ID() > epoch.ID():
-			return fmt.Errorf("another holder of the operator key has published epoch %d meanwhile; repeat the command on one host", survey.Epoch.Number())
-		case survey.Head.Epoch == epoch.ID():
-			return nil
-		case wait.Sleep(ctx, pollInterval) != nil:
-			return fmt.Errorf("epoch %d is published, but its directories have signed no checkpoint yet; unless they do soon, repeat the command, "+
-				"because an epoch that spreads late voids the tips accepted meanwhile: %w", epoch.Number(), context.Cause(ctx))
-		case !survey.isIndexUnreachable(ctx, epoch):
-			indexReachableAt = time.Now()
-		case time.Since(indexReachableAt) > restartTimeout:
-			return errIndexUnreachable
-		}
-		relays = ListMembers(epoch)
-	}
 }

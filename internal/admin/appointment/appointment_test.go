@@ -32,6 +32,8 @@ type fakeNetwork struct {
 
 	mutex  sync.Mutex
 	relays [relayCount]fakeRelay
+	// withheld, if not nil, is a position that most relays never get, so no later one is replicated.
+	withheld *chain.Position
 }
 
 type fakeRelay struct {
@@ -139,10 +141,15 @@ func (network *fakeNetwork) appendCheckpoint(relay *fakeRelay, branch byte) {
 	if count := len(relay.checkpoints); count > 0 {
 		previous = relay.checkpoints[count-1].Header
 	}
-	checkpoint := chain.NewCheckpoint(chain.Header{
-		Epoch: relay.epoch.ID(), Height: previous.Height + 1, Previous: previous.ComputeHash(),
-		Listed: chain.Range{First: previous.Listed.End}, ReplicatedHeight: previous.Height, ReplicatedEnd: previous.Listed.End,
-	}, []chain.Listing{{ID: message.ID{branch}}}, nil)
+	header := chain.Header{
+		Epoch: relay.epoch.ID(), Height: previous.Height + 1, Previous: previous.ComputeHash(), HistoryHash: previous.ExtendHistoryHash(),
+		Listed: chain.Range{First: previous.Listed.End}, IndexHash: chain.ExtendIndexHash(previous.IndexHash, message.ID{branch}, 0),
+		ReplicatedHeight: previous.Height, ReplicatedEnd: previous.Listed.End, ReplicatedHash: previous.ExtendHistoryHash(),
+	}
+	if network.withheld != nil && header.ReplicatedEnd > *network.withheld {
+		header.ReplicatedHeight, header.ReplicatedEnd, header.ReplicatedHash = previous.ReplicatedHeight, previous.ReplicatedEnd, previous.ReplicatedHash
+	}
+	checkpoint := chain.NewCheckpoint(header, []chain.Listing{{ID: message.ID{branch}}}, nil)
 	var signatures []chain.Signature
 	for signer, directory := range relay.epoch.GetTerm().Directories[:relay.epoch.GetTerm().GetQuorum()] {
 		private, _ := getDirectoryKey(directory.Member)

@@ -54,18 +54,24 @@ type report struct {
 	IsSaturated bool
 	Parameters  parameters
 	// FaultyMonitors has bit i set if the directory at index i should not be the monitor, and BitmapSigners if its bitmaps arrive.
-	// BitmapSigners also has revisedRulesBit.
+	// BitmapSigners also has knownRules.
 	FaultyMonitors, BitmapSigners uint8
 }
 
-// revisedRulesBit says that a directory knows the rules that hasRevisedRules selects. The first release with checkpoints leaves it clear.
-const revisedRulesBit = 1 << 7
+// Each of these bits says that a directory knows a later rule of the sequencer. The first release with checkpoints leaves them clear.
+const (
+	// revisedRulesBit selects postponeAges and admission.FloodMeter.CreditStall.
+	revisedRulesBit = 1 << 7
+	// timeJumpRuleBit selects discountTimeJump.
+	timeJumpRuleBit = 1 << 6
+	knownRules      = revisedRulesBit | timeJumpRuleBit
+)
 
-// hasRevisedRules reports whether all directories that have reported, and so many as quorum, set revisedRulesBit.
+// hasRule reports whether all directories that have reported, and so many as quorum, set ruleBit.
 // Every release must compute the same checkpoints from one log, so a rule can change only by an entry of that log.
-func (s *state) hasRevisedRules(quorum int) bool {
+func (s *state) hasRule(ruleBit uint8, quorum int) bool {
 	for _, known := range s.reporters {
-		if known.Report.BitmapSigners&revisedRulesBit != 0 {
+		if known.Report.BitmapSigners&ruleBit != 0 {
 			quorum--
 		} else if known.Report != (report{}) {
 			return false

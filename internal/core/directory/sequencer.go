@@ -149,9 +149,13 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 		added.Size, added.BarHour = added.Size+uint64(len(body.Bytes()))+listingOverhead, max(added.BarHour, body.Hour()+1)
 	}
 	next.unreplicated, next.orphans = append(next.unreplicated, added), verdicts.orphans
-	hasRevisedRules := next.hasRevisedRules(seq.epoch.GetTerm().GetQuorum())
+	quorum := seq.epoch.GetTerm().GetQuorum()
+	hasRevisedRules := next.hasRule(revisedRulesBit, quorum)
 	if hasRevisedRules {
 		next.postponeAges(seq.state.unreplicated)
+	}
+	if next.hasRule(timeJumpRuleBit, quorum) {
+		next.discountTimeJump(&seq.state.header)
 	}
 	next.advanceFloor()
 	arrivalCount := next.flood.CountArrivals(next.getPooledEnd(), header.TokenMode) + len(verdicts.rejections)

@@ -11,6 +11,16 @@ func (header *Header) WithoutUnreplicated() Header {
 	return base
 }
 
+// CutAtReplicated is WithoutUnreplicated, but keeps the index if last is the checkpoint that lists the last replicated position. last may be nil.
+func (header *Header) CutAtReplicated(last *Header) (Header, IndexSource) {
+	base := header.WithoutUnreplicated()
+	if last == nil || last.Listed.End != header.ReplicatedEnd || last.ExtendHistoryHash() != header.ReplicatedHash || last.IndexStart != header.IndexStart {
+		return base, IndexFromFloor
+	}
+	base.IndexStart, base.IndexHash = last.IndexStart, last.IndexHash
+	return base, IndexInherited
+}
+
 // WithoutHistory returns a base for IndexFromFloor after most relays have lost their data. It voids all listings
 // above the floor, so whoever still has those messages offers them again, and every node records a gap until now.
 func (header *Header) WithoutHistory(now clock.Network) Header {

@@ -40,6 +40,8 @@ type operator struct {
 	// checkpoints has the first one of each height of epoch. forkHeight is the lowest with a second one, or chain.MaxPosition.
 	checkpoints map[chain.Height]*chain.Checkpoint
 	forkHeight  chain.Height
+	// listingHeaders has the checkpoints of all epochs that list anything, by their result of ExtendHistoryHash.
+	listingHeaders map[chain.Hash]*chain.Header
 }
 
 func deriveOperatorKey(plan *scenario.Plan) keys.OperatorPrivate {
@@ -68,7 +70,7 @@ func newOperator(simulation *simulation) (*operator, error) {
 	planned := slices.DeleteFunc(slices.Clone(plan.Events), func(planned scenario.Event) bool { return planned.Kind != scenario.EventIssueEpoch })
 	return &operator{
 		simulation: simulation, epochs: []*chain.Epoch{first}, epoch: first, planned: planned, repairAt: never,
-		checkpoints: map[chain.Height]*chain.Checkpoint{}, forkHeight: chain.MaxPosition,
+		checkpoints: map[chain.Height]*chain.Checkpoint{}, forkHeight: chain.MaxPosition, listingHeaders: map[chain.Hash]*chain.Header{},
 	}, err
 }
 
@@ -97,7 +99,7 @@ func (operator *operator) checkDirectories(now time.Duration) error {
 	if isPlanned {
 		members = operator.planned[0].Directories
 	}
-	if !isPlanned && !operator.needsRepair(relays) && !operator.hasConflict() && !operator.isHistoryLost() || !operator.canAppoint(now, members) {
+	if !isPlanned && !operator.needsRepair(relays) && !operator.hasConflict() && !operator.isHistoryLost() && !operator.isBaseWithheld() || !operator.canAppoint(now, members) {
 		operator.repairAt = never
 		return nil
 	}
@@ -219,6 +221,9 @@ func (operator *operator) appoint(now time.Duration, members []roster.Index) err
 }
 
 func (operator *operator) recordCheckpoint(checkpoint *chain.Checkpoint) {
+	if !checkpoint.Listed.IsEmpty() {
+		operator.listingHeaders[checkpoint.ExtendHistoryHash()] = &checkpoint.Header
+	}
 	switch known := operator.checkpoints[checkpoint.Height]; {
 	case checkpoint.Epoch != operator.epoch.ID():
 	case known == nil:
@@ -253,6 +258,26 @@ func (operator *operator) isHistoryLost() bool {
 		2*countLost(operator.listRelays()) >= operator.simulation.roster.RelayCount()
 }
 
+// isBaseWithheld reports whether the epoch's base has an unreplicated position that no honest peer can supply. The real
+// command needs only a timeout, which here could hide a bug that keeps a base from spreading.
+func (operator *operator) isBaseWithheld() bool {
+	base := &operator.epoch.Base
+	unreplicated := chain.Range{First: base.ReplicatedEnd, End: base.Listed.End}
+	for _, checkpoint := range operator.checkpoints {
+		unreplicated.First = max(unreplicated.First, checkpoint.ReplicatedEnd)
+	}
+	var held chain.RangeSet
+	for index := 0; index < len(operator.simulation.peers) && held.CountWithin(unreplicated) < unreplicated.Count(); index++ {
+		if member := &operator.simulation.peers[index]; member.isRunning() && !operator.simulation.plan.Peers[index].IsAdversary {
+			holdings := member.getStatus().Chain.Holdings
+			for _, span := range holdings.Held {
+				held.Add(span)
+			}
+		}
+	}
+	return held.CountWithin(unreplicated) < unreplicated.Count()
+}
+
 func (operator *operator) getNetworkTime(now time.Duration) clock.Network {
 	return clock.Network(epoch).Add(now + sumNetworkTimeSteps(operator.simulation.plan))
 }
@@ -285,6 +310,8 @@ func (operator *operator) findBase(now time.Duration, relays []*peer) (chain.Hea
 		return base.WithoutHistory(operator.getNetworkTime(now)), chain.IndexFromFloor
 	case base.Listed.End > base.IndexStart && (hasIndexFailed || !slices.ContainsFunc(statuses, hasIndex)):
 		return base.WithoutUnreplicated(), chain.IndexFromFloor
+	case operator.isBaseWithheld():
+		return base.CutAtReplicated(operator.listingHeaders[base.ReplicatedHash])
 	}
 	return base, chain.IndexInherited
 }
