@@ -5,12 +5,13 @@
 **Symptom.** Nearly all peers are suspended for 36 s. With a history of 58 s, the floor passed 13 tips 22 s after their replication. No accepted tip was lost.
 
 **Cause.** Network time stands still while most relays are suspended. After they resumed, the directories signed six checkpoints whose times were 36 s too early, and then network time stepped forward.
-That step counted towards the age of the tips that those checkpoints had declared replicated. A wrong step of most clocks by a day would have removed the whole history in the same way.
+That step counted towards the age of the tips that those checkpoints had declared replicated.
 
-**Fix.** Of the interval between two checkpoints, at most 5 s count towards a tip's age. The chain cannot tell a step from an outage, so neither counts.
-Like [the first rule](stall-counts-towards-history.md), this one applies once all directories have set a bit in their reports.
+**Fix.** A directory reports for a minute that its network time has stepped forward against its local clock. With such a report, at most 5 s of the interval between two checkpoints count towards a tip's age.
+Like [the first rule](stall-counts-towards-history.md), this one applies once all directories have set a bit in their reports. A step while no directory runs still counts, because it looks like an outage.
+
+A first version discounted every long interval. Relays would then have kept tips for a whole further history after an outage.
 
 **Tests.** `TestForwardStepOfNetworkTimeDoesNotCountTowardsTheHistory`, and the schedule `floor-passes-within-the-history`.
-`TestIndexIsRebuiltFromTheFloor` had used such a step to move the floor, and now waits for it.
 
-**Cost.** After an outage of the directories, relays keep the history for as much longer as the outage has lasted. `history_mib` still bounds its size.
+**Cost.** Relays keep the history for as much longer as the step was. A corrupt directory can do that for an outage too. `history_mib` still bounds the size.

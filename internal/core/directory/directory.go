@@ -88,6 +88,7 @@ type Directory struct {
 	now       clock.Instant
 	mayReport bool
 	tickedAt  clock.Local
+	steps     stepDetector
 
 	// key, db and index are nil until the storage has a key.
 	key   ed25519.PrivateKey
@@ -206,7 +207,7 @@ func (directory *Directory) openDatabase() bool {
 	directory.key = directory.Storage.GetKey()
 	directory.db = &database{storage: directory.Storage, writtenCount: count, syncedCount: count, overlay: map[string]unsyncedValue{}}
 	directory.index = &listingIndex{db: directory.db}
-	codec.Decode(value, &directory.index.stored)
+	directory.index.restoreRanges(value)
 	return true
 }
 

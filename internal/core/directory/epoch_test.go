@@ -77,7 +77,6 @@ func TestIndexIsRebuiltFromTheFloor(t *testing.T) {
 	c.now = c.now.Add(time.Hour)
 	c.restartHost(c.hosts[0])
 	c.awaitProgress(3 * time.Second)
-	c.runUntil(30*time.Second, "a floor", func() bool { return c.head.Floor > 0 })
 	continued := c.signChannel(2, "continued")
 	c.poolAt(c.hosts, continued[0])
 	c.awaitReplicated(3*time.Second, append(c.runLoad(3*time.Second), continued[0])...)

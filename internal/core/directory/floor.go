@@ -98,17 +98,6 @@ func (s *state) postponeAges(previous []segment) {
 	}
 }
 
-// discountTimeJump keeps an interval without checkpoints out of the ages. The chain cannot tell an outage from
-// a step of network time, as after most relays were suspended, before which its Time was too early.
-func (s *state) discountTimeJump(previous *chain.Header) {
-	jump := s.header.Time.Sub(previous.Time) - maxReplicationDelay
-	for index, kept := range s.history {
-		if jump > 0 && kept.ReplicatedAt != 0 {
-			s.history[index].ReplicatedAt = min(kept.ReplicatedAt.Add(jump), s.header.Time)
-		}
-	}
-}
-
 // advanceFloor passes each segment that lies entirely beyond the history's size or duration.
 func (s *state) advanceFloor() {
 	var laterSize uint64

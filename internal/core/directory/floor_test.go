@@ -37,20 +37,24 @@ func TestStallDoesNotCountTowardsTheHistory(t *testing.T) {
 
 // Network time stands still while most relays are suspended, and steps forward some checkpoints after they have resumed.
 func TestForwardStepOfNetworkTimeDoesNotCountTowardsTheHistory(t *testing.T) {
-	for rules, expected := range map[uint8]time.Duration{knownRules: time.Hour, revisedRulesBit: 0} {
+	for _, test := range []struct {
+		rules, stepBit uint8
+		expected       time.Duration
+	}{{knownRules, timeStepBit, time.Hour}, {knownRules, 0, 0}, {revisedRulesBit, timeStepBit, 0}} {
 		f := newFixture(t, 4)
-		f.template.BitmapSigners = rules
+		f.template.BitmapSigners = test.rules
 		f.sealAfter(time.Second, f.newChannel().Sign(f.getHour(), "tip"))
 		for range 4 {
 			f.sealAfter(time.Second)
 		}
+		f.template.FaultyMonitors = test.stepBit
 		f.sealAfter(2 * time.Hour)
 		keptDuration := time.Duration(0)
 		for keptDuration < 2*time.Hour && f.sealAfter(2*time.Second).Floor == 0 {
 			keptDuration += 2 * time.Second
 		}
-		if (keptDuration - expected).Abs() > 2*maxReplicationDelay {
-			t.Errorf("with the rules %b, the message was kept for %v after the step; expected %v", rules, keptDuration, expected)
+		if (keptDuration - test.expected).Abs() > 2*maxReplicationDelay {
+			t.Errorf("the message was kept for %v after the step; expected %+v", keptDuration, test)
 		}
 	}
 }

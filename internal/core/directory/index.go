@@ -61,6 +61,20 @@ type listingIndex struct {
 	db *database
 	// stored has the positions whose records and hashes form one chain.
 	stored chain.Range
+	// fetched lies above stored, and is zero unless a transfer was the last to write.
+	fetched fetchedRun
+}
+
+// fetchedRun is a run of whole chunks that a transfer has stored, with the running hashes at its two ends.
+type fetchedRun struct {
+	chain.Range
+	FirstHash, EndHash chain.Hash
+}
+
+func (index *listingIndex) restoreRanges(value []byte) {
+	if reader := codec.NewReader(value, &index.stored); reader.HasMore() {
+		reader.ReadValues(&index.fetched)
+	}
 }
 
 func getIDKey(id message.ID) []byte { return append([]byte{prefixID}, id[:]...) }
@@ -101,7 +115,16 @@ func (index *listingIndex) hasSuccessor(predecessor chain.Position, span chain.R
 
 // writeChunk stores chunk and the new value of index.stored atomically.
 func (index *listingIndex) writeChunk(chunk indexChunk, stored chain.Range) {
-	batch := append(make([]Change, 0, 2*len(chunk.records)+2), Change{[]byte{prefixIndexRange}, codec.Append(nil, stored)})
+	index.writeFetchedChunk(chunk, stored, fetchedRun{})
+}
+
+// writeFetchedChunk also sets index.fetched.
+func (index *listingIndex) writeFetchedChunk(chunk indexChunk, stored chain.Range, fetched fetchedRun) {
+	ranges := codec.Append(nil, stored)
+	if !fetched.IsEmpty() {
+		ranges = codec.Append(ranges, &fetched)
+	}
+	batch := append(make([]Change, 0, 2*len(chunk.records)+2), Change{[]byte{prefixIndexRange}, ranges})
 	hash := chunk.previousHash
 	for offset, record := range chunk.records {
 		position := chunk.first + chain.Position(offset)
@@ -114,7 +137,7 @@ func (index *listingIndex) writeChunk(chunk indexChunk, stored chain.Range) {
 			batch = append(batch, Change{getNumberKey(prefixIndexHash, position+1), codec.Append(nil, hash)})
 		}
 	}
-	index.stored = stored
+	index.stored, index.fetched = stored, fetched
 	index.db.writeBatch(batch)
 }
 

@@ -54,7 +54,7 @@ type report struct {
 	IsSaturated bool
 	Parameters  parameters
 	// FaultyMonitors has bit i set if the directory at index i should not be the monitor, and BitmapSigners if its bitmaps arrive.
-	// BitmapSigners also has knownRules.
+	// FaultyMonitors also has timeStepBit, and BitmapSigners knownRules.
 	FaultyMonitors, BitmapSigners uint8
 }
 
@@ -62,9 +62,9 @@ type report struct {
 const (
 	// revisedRulesBit selects postponeAges and admission.FloodMeter.CreditStall.
 	revisedRulesBit = 1 << 7
-	// timeJumpRuleBit selects discountTimeJump.
-	timeJumpRuleBit = 1 << 6
-	knownRules      = revisedRulesBit | timeJumpRuleBit
+	// timeStepRuleBit selects discountTimeStep.
+	timeStepRuleBit = 1 << 6
+	knownRules      = revisedRulesBit | timeStepRuleBit
 )
 
 // hasRule reports whether all directories that have reported, and so many as quorum, set ruleBit.

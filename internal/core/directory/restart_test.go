@@ -3,6 +3,9 @@ package directory_test
 import (
 	"testing"
 	"time"
+
+	"treecast/internal/core/directory"
+	"treecast/internal/format/chain"
 )
 
 // A handover and a new epoch rely on this status.
@@ -20,5 +23,41 @@ func TestRestartedDirectoryNeverUnderstatesWhatItHasSigned(t *testing.T) {
 	}
 	if status := h.GetStatus(); status.IsRestoring || !status.IsSigning {
 		t.Errorf("the status is %+v a second after the restart", status)
+	}
+}
+
+func TestInterruptedTransferOfTheIndexResumes(t *testing.T) {
+	t.Parallel()
+	const totalCount = 6
+	for name, interrupt := range map[string]func(*cluster){
+		"restart": func(c *cluster) { c.restartHost(c.hosts[1]) },
+		"epoch":   func(c *cluster) { c.signEpoch(c.head, chain.IndexInherited, c.hosts[1:]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, options{directoryCount: 1, hostCount: 2})
+			channel := c.signChannel(2, "channel")
+			c.poolAt(c.hosts, channel[0])
+			tips := c.broadcastTips((totalCount - 1) * 4096)
+			c.awaitReplicated(30*time.Second, tips...)
+			chunkCount, maxCount := 0, 4
+			c.filter = dropMessages(func(_, _ *host, payload []byte) bool {
+				if !directory.IsIndexChunk(payload) || chunkCount == maxCount {
+					return directory.IsIndexChunk(payload)
+				}
+				chunkCount++
+				return false
+			})
+			c.signEpoch(c.head, chain.IndexInherited, c.hosts[1:])
+			c.runFor(3 * time.Second)
+			interrupt(c)
+			// The last chunk leads to the stored ones, and is the only one that is fetched twice.
+			maxCount = totalCount + 1
+			c.poolAt(c.hosts, channel[1])
+			c.awaitReplicated(10*time.Second, channel[1])
+			if index := c.hosts[1].GetStatus().Index; index != (chain.Range{End: c.head.Listed.End}) {
+				t.Errorf("the index covers %v; expected all %d positions", index, c.head.Listed.End)
+			}
+		})
 	}
 }

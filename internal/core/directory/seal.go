@@ -68,7 +68,7 @@ func (g *group) sendReport(receiver int) {
 		Report: report{
 			g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight,
 			g.Inbox.Chain.Head().Listed.End + chain.Position(g.Inbox.CountPooled()), g.now.Local < g.poll.saturatedUntil,
-			getParameters(g.Inbox.Roster), g.buildDirectoryMask(g.IsFaultyMonitor), g.buildDirectoryMask(g.IsSigningBitmaps) | knownRules,
+			getParameters(g.Inbox.Roster), g.buildDirectoryMask(g.IsFaultyMonitor) | g.steps.recordReport(g.now), g.buildDirectoryMask(g.IsSigningBitmaps) | knownRules,
 		},
 	}
 	signed.Signature = chain.Sign(g.key, signed.getSignatureInput(g.network, g.epoch))

@@ -154,8 +154,8 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	if hasRevisedRules {
 		next.postponeAges(seq.state.unreplicated)
 	}
-	if next.hasRule(timeJumpRuleBit, quorum) {
-		next.discountTimeJump(&seq.state.header)
+	if next.hasRule(timeStepRuleBit, quorum) {
+		next.discountTimeStep(&seq.state.header)
 	}
 	next.advanceFloor()
 	arrivalCount := next.flood.CountArrivals(next.getPooledEnd(), header.TokenMode) + len(verdicts.rejections)

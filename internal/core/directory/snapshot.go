@@ -156,7 +156,7 @@ func (g *group) restoreSequencer(restored *state, certified *chain.Checkpoint) {
 	g.hasLostEntries = g.hasLostEntries || g.appliedIndex < g.lostEntry.index && g.lostEntry.index <= g.log.snapshotIndex
 	g.appliedIndex, g.committedIndex = g.log.snapshotIndex, g.log.snapshotIndex
 	g.compaction = compaction{snapshotEnd: restored.header.Listed.End}
-	g.transfer, g.isRebuilding = newIndexTransfer(&restored.header), false
+	g.transfer, g.isRebuilding = g.index.newTransfer(&restored.header), false
 	if certified != nil {
 		g.signing.drafts = append(g.signing.drafts, &draft{Checkpoint: certified})
 	} else if g.epoch.IndexSource == chain.IndexFromFloor {

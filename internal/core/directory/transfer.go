@@ -19,13 +19,27 @@ type indexTransfer struct {
 	// missing is the start of target that is not verified yet, and missingHash its hash.
 	missing     chain.Range
 	missingHash chain.Hash
+	// fetched follows missing. earlier is that of an interrupted transfer, which this one skips if it reaches it.
+	fetched, earlier fetchedRun
 	// sourceIndex selects the peer to ask. It advances unless that peer has answered.
 	sourceIndex   int
 	nextRequestAt clock.Local
 }
 
-func newIndexTransfer(header *chain.Header) *indexTransfer {
-	return &indexTransfer{target: getIndexSpan(header), missing: getIndexSpan(header), missingHash: header.IndexHash}
+func (index *listingIndex) newTransfer(header *chain.Header) *indexTransfer {
+	return &indexTransfer{target: getIndexSpan(header), missing: getIndexSpan(header), missingHash: header.IndexHash, earlier: index.fetched}
+}
+
+// advanceTo records that the index has the records of target from first on, before which the running hash is firstHash.
+func (transfer *indexTransfer) advanceTo(first chain.Position, firstHash chain.Hash) {
+	if transfer.fetched.End == 0 {
+		// A later target has another last chunk, but the same earlier ones.
+		transfer.fetched.End, transfer.fetched.EndHash = first, firstHash
+	}
+	if earlier := transfer.earlier; !earlier.IsEmpty() && earlier.End == first && earlier.EndHash == firstHash && earlier.First >= transfer.target.First {
+		first, firstHash = earlier.First, earlier.FirstHash
+	}
+	transfer.missing.End, transfer.missingHash, transfer.fetched.First, transfer.fetched.FirstHash = first, firstHash, first, firstHash
 }
 
 // hasIndex reports whether the index matches the sequencer's state. Until then the directory only stores entries and votes.
@@ -117,8 +131,9 @@ func (g *group) handleIndexChunk(encoded []byte) {
 	if reader.Finish() != nil || chunk.getEnd() != transfer.missing.End || chunk.computeHash() != transfer.missingHash {
 		return
 	}
-	g.index.writeChunk(chunk, g.index.stored.Intersect(chain.Range{End: chunk.first}))
-	transfer.missing.End, transfer.missingHash, transfer.nextRequestAt = chunk.first, chunk.previousHash, g.now.Local
+	transfer.advanceTo(chunk.first, chunk.previousHash)
+	g.index.writeFetchedChunk(chunk, g.index.stored.Intersect(chain.Range{End: chunk.first}), transfer.fetched)
+	transfer.nextRequestAt = g.now.Local
 	transfer.sourceIndex += len(g.peers) - 1
 }
 
@@ -133,7 +148,7 @@ func (g *group) rebuildIndex() error {
 	}
 	if head := g.Inbox.Chain.Head(); head.Epoch == g.epoch.ID() {
 		// The floor may have passed those checkpoints, but a quorum has the index by now.
-		g.transfer = newIndexTransfer(head)
+		g.transfer = g.index.newTransfer(head)
 		return nil
 	}
 	chunk := indexChunk{first: g.index.stored.End}

@@ -2,6 +2,8 @@ package node
 
 import (
 	"treecast/internal/core/counter"
+	"treecast/internal/core/schedule"
+	"treecast/internal/core/token"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
@@ -15,13 +17,16 @@ func (node *Node) requestTokens(now clock.Local) {
 	}
 }
 
-// getIssuer returns the monitor or, while the roster has no grant of the token key for that one, the roster's directory.
+// getIssuer depends on public state alone, so all nodes ask the same member.
 func (node *Node) getIssuer() roster.Index {
 	if monitor, exists := node.availability.GetMonitor(); exists && node.roster.TokenKey.IsGrantedTo(monitor) {
 		return monitor
 	}
-	directory, _ := node.roster.Directory()
-	return directory
+	var absence schedule.Absence
+	if bitmap := node.availability.GetCurrent(node.now.Network); bitmap != nil {
+		absence = bitmap.Absence()
+	}
+	return token.SelectSubstituteIssuer(node.roster, node.inbox.Chain.Epoch(), absence)
 }
 
 func (node *Node) sendTokenBatch(now clock.Local, to roster.Index, batch *wire.TokenBatch) {

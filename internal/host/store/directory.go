@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -141,13 +143,14 @@ type directoryDatabase struct {
 	// open sets these before key.
 	file *bbolt.DB
 	// pages is the descriptor of file.
-	pages       *os.File
+	pages       io.ReaderAt
 	writeSignal signal
 	stopped     chan struct{}
 	goroutines  sync.WaitGroup
 	reader      directoryReader
 
-	commitWrite, valueRead operationTimer
+	commitWrite operationTimer
+	valueReads  [concurrentReadCount]operationTimer
 
 	mutex       sync.Mutex
 	key         ed25519.PrivateKey
@@ -192,9 +195,10 @@ func (database *directoryDatabase) openFile(path string, isReadOnly bool) (err e
 	database.file, err = bbolt.Open(path, fileMode, &bbolt.Options{
 		// FreelistMapType would fragment the file, and sort all free pages at each commit (journal/node-cost.md).
 		Timeout: retryInterval, FreelistType: bbolt.FreelistArrayType, ReadOnly: isReadOnly,
-		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
-			database.pages, err = os.OpenFile(name, flag, mode)
-			return database.pages, err
+		OpenFile: func(name string, flag int, mode os.FileMode) (*os.File, error) {
+			opened, err := os.OpenFile(name, flag, mode)
+			database.pages = opened
+			return opened, err
 		},
 	})
 	return err
@@ -243,7 +247,11 @@ func (database *directoryDatabase) getSyncedCount() uint64 {
 func (store *Store) DirectoryErr() error { return store.database.getWriteError() }
 
 func (database *directoryDatabase) getWriteError() error {
-	if database.commitWrite.isOverdue() || database.valueRead.isOverdue() {
+	isOverdue := database.commitWrite.isOverdue()
+	for index := range database.valueReads {
+		isOverdue = isOverdue || database.valueReads[index].isOverdue()
+	}
+	if isOverdue {
 		return errDatabaseTimeout
 	}
 	database.mutex.Lock()
@@ -297,11 +305,7 @@ func (database *directoryDatabase) commit() error {
 // applyChanges sorts changes, because bbolt splits pages only when it commits, and so takes quadratic time for random keys.
 func (database *directoryDatabase) applyChanges(transaction *bbolt.Tx, changes []directory.Change) error {
 	slices.SortStableFunc(changes, func(a, b directory.Change) int { return bytes.Compare(a.Key, b.Key) })
-	// A commit also frees the siblings into which it merges a page.
-	err := database.checkPages(transaction, 1, func(first, end []byte) bool {
-		index, _ := slices.BinarySearchFunc(changes, first, func(change directory.Change, key []byte) int { return bytes.Compare(change.Key, key) })
-		return index < len(changes) && (end == nil || bytes.Compare(changes[index].Key, end) < 0)
-	})
+	err := database.checkChangedPages(transaction, changes)
 	if err != nil {
 		return err
 	}
@@ -317,4 +321,23 @@ func (database *directoryDatabase) applyChanges(transaction *bbolt.Tx, changes [
 		}
 	}
 	return nil
+}
+
+// checkChangedPages checks the pages that the sorted changes use, in up to concurrentReadCount parts at once.
+func (database *directoryDatabase) checkChangedPages(transaction *bbolt.Tx, changes []directory.Change) error {
+	var checks sync.WaitGroup
+	errs := make([]error, concurrentReadCount)
+	for partIndex, part := range slices.Collect(slices.Chunk(changes, max(len(changes)/concurrentReadCount+1, minCheckedChangeCount))) {
+		checks.Go(func() {
+			errs[partIndex] = catchDamage(func() error {
+				// A commit also frees the siblings into which it merges a page.
+				return database.checkPages(transaction, 1, func(first, end []byte) bool {
+					index, _ := slices.BinarySearchFunc(part, first, func(change directory.Change, key []byte) int { return bytes.Compare(change.Key, key) })
+					return index < len(part) && (end == nil || bytes.Compare(part[index].Key, end) < 0)
+				})
+			})
+		})
+	}
+	checks.Wait()
+	return cmp.Or(errs...)
 }

@@ -22,6 +22,10 @@ const (
 	valueCacheLifetime = 2 * time.Second
 	// rangeCacheCapacity covers a request of each directory of two epochs, and the node's own reads.
 	rangeCacheCapacity = 2*chain.MaxDirectoryCount + 4
+	// Each listing reads several random pages. concurrentReadCount reads overlap, so that a disk's latency does not bound their rate.
+	concurrentReadCount = 64
+	// minCheckedChangeCount changes share the reads of the upper pages.
+	minCheckedChangeCount = 8
 )
 
 type keyRange struct{ first, end string }
@@ -45,8 +49,11 @@ type directoryReader struct {
 	countedCount uint64
 }
 
-func startDatabaseReads[Key comparable, Value any](database *directoryDatabase, cache *readCache[Key, Value], capacity, queueLength int, read func(Key) (Value, error)) {
+func prepareDatabaseReads[Key comparable, Value any](database *directoryDatabase, cache *readCache[Key, Value], capacity, queueLength int) {
 	cache.budget, cache.reads.Capacity, cache.queue = &database.reader.budget, capacity, make(chan *cachedRead[Key, Value], queueLength)
+}
+
+func startDatabaseReader[Key comparable, Value any](database *directoryDatabase, cache *readCache[Key, Value], read func(Key) (Value, error)) {
 	database.goroutines.Go(func() {
 		for {
 			select {
@@ -62,11 +69,16 @@ func startDatabaseReads[Key comparable, Value any](database *directoryDatabase, 
 }
 
 func (database *directoryDatabase) startReads() {
-	startDatabaseReads(database, &database.reader.values, valueCacheCapacity, valueQueueLength, func(key string) ([]byte, error) {
-		defer database.valueRead.startOperation()()
-		return database.readValue(dataBucket, []byte(key))
-	})
-	startDatabaseReads(database, &database.reader.ranges, 4*rangeCacheCapacity, rangeCacheCapacity, database.readStoredRange)
+	reader := &database.reader
+	prepareDatabaseReads(database, &reader.values, valueCacheCapacity, valueQueueLength)
+	for index := range database.valueReads {
+		startDatabaseReader(database, &reader.values, func(key string) ([]byte, error) {
+			defer database.valueReads[index].startOperation()()
+			return database.readValue(dataBucket, []byte(key))
+		})
+	}
+	prepareDatabaseReads(database, &reader.ranges, 4*rangeCacheCapacity, rangeCacheCapacity)
+	startDatabaseReader(database, &reader.ranges, database.readStoredRange)
 }
 
 // CountSynced discards the results that the newly synced batches outdate.

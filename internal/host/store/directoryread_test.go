@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,5 +130,53 @@ func TestDamagedDirectoryPageIsReportedBeforeItIsUsed(t *testing.T) {
 		if requireError(t, err, ErrCorrupt); !strings.Contains(err.Error(), databaseName) {
 			t.Errorf("the error for a damaged %s page is %q; expected the file's name", pageType, err)
 		}
+	}
+}
+
+// overlapReader holds up each read until expectedCount of them are in progress, or one has timed out.
+type overlapReader struct {
+	io.ReaderAt
+	expectedCount int32
+	startedCount  atomic.Int32
+	overlapped    chan struct{}
+	hasTimedOut   atomic.Bool
+}
+
+func (reader *overlapReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if reader.startedCount.Add(1) == reader.expectedCount {
+		close(reader.overlapped)
+	}
+	if !reader.hasTimedOut.Load() {
+		select {
+		case <-reader.overlapped:
+		case <-time.After(20 * time.Second):
+			reader.hasTimedOut.Store(true)
+		}
+	}
+	return reader.ReaderAt.ReadAt(buffer, offset)
+}
+
+func TestDirectoryReadsOfACheckpointOverlap(t *testing.T) {
+	var batch []directory.Change
+	for index := range 400 {
+		batch = append(batch, directory.Change{Key: fmt.Append(nil, index), Value: make([]byte, 40)})
+	}
+	for name, access := range map[string]func(*testing.T, *Store){
+		"commit": func(t *testing.T, store *Store) { requireNoError(t, syncDirectoryBatch(store, batch)) },
+		"lookups": func(t *testing.T, store *Store) {
+			for _, change := range batch {
+				_, _ = store.Directory().Get(change.Key)
+			}
+			_, err := awaitDatabaseRead(func() ([]byte, error) { return store.Directory().Get(batch[0].Key) })
+			requireNoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, _ := openDirectoryStore(t, t.TempDir())
+			reader := &overlapReader{ReaderAt: store.database.pages, expectedCount: 32, overlapped: make(chan struct{})}
+			store.database.pages = reader
+			access(t, store)
+			requireEqual(t, "timeout of a read that awaited 31 others", reader.hasTimedOut.Load(), false)
+		})
 	}
 }

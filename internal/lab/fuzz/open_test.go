@@ -9,9 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
-	"time"
 
 	"treecast/internal/lab/checker"
 	"treecast/internal/testutil/knownbug"
@@ -109,29 +107,4 @@ func TestOpenScheduleMatchesOnlyItsOwnViolation(t *testing.T) {
 			t.Errorf("matchViolations(%v) returns %v and %v", test.violation, expected, unexpected)
 		}
 	}
-}
-
-func TestNewMonitorIssuesTokensWithoutTheOperator(t *testing.T) {
-	t.Parallel()
-	// Every fault but the loss of hosts ends within 90 s.
-	const bugName, maxLatency = "no-issuer-after-a-replacement", 5 * time.Minute
-	document, err := os.ReadFile(filepath.Join("open", "slow", bugName+".toml"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	report, err := Check(t.Context(), string(document))
-	if err != nil {
-		t.Fatal(err)
-	}
-	isOtherBug := func(violation checker.Violation) bool {
-		return !strings.Contains(fmt.Sprint(violation), "gave no answer for")
-	}
-	if slices.ContainsFunc(report.Violations, isOtherBug) || report.SubmitToAcceptMaxS == nil {
-		t.Fatalf("expected accepted broadcasts and no violation:\n%s", report.FormatSummary())
-	}
-	var violation error
-	if *report.SubmitToAcceptMaxS > maxLatency.Seconds() {
-		violation = errors.New(report.FormatSummary())
-	}
-	knownbug.ExpectFailure(t, bugName, violation)
 }

@@ -1,0 +1,25 @@
+package fuzz
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestTokensAreIssuedAfterAReplacementWithoutTheOperator(t *testing.T) {
+	t.Parallel()
+	// Every fault but the loss of hosts ends within 90 s.
+	const maxLatency = 5 * time.Minute
+	document, err := os.ReadFile(filepath.Join("testdata", "no-issuer-after-a-replacement.toml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := Check(t.Context(), string(document))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(report.Violations) > 0 || report.SubmitToAcceptMaxS == nil || *report.SubmitToAcceptMaxS > maxLatency.Seconds() {
+		t.Errorf("expected no violation, and every acceptance within %v:\n%s", maxLatency, report.FormatSummary())
+	}
+}
