@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,9 +18,10 @@ import (
 
 // collectCompleteReports calls the answering relays until their reports suffice. Up to deadline, it waits for every single one.
 func (appointment Appointment) collectCompleteReports(ctx context.Context, survey *Survey, sample []roster.Index, recorded *chain.Epoch, deadline time.Time) error {
+	var undecided []roster.Index
 	for {
-		survey.callRelays(ctx, survey.listAllAnswering(), Request{})
-		if err := survey.checkMajority(sample); err != nil {
+		survey.callRelays(ctx, append(survey.listAllAnswering(), undecided...), Request{})
+		if err := cmp.Or(context.Cause(ctx), survey.checkMajority(sample)); err != nil {
 			return err
 		}
 		// Only a relay that may have a later head is undecided about the position after the head.
@@ -27,9 +29,12 @@ func (appointment Appointment) collectCompleteReports(ctx context.Context, surve
 		if _, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded)); lacksQuorum && !appointment.DiscardsHistory {
 			position = min(position, survey.findHeldEnd(survey.Head))
 		}
-		undecided := slices.DeleteFunc(survey.listAllAnswering(), func(relay roster.Index) bool { return !survey.reports[relay].Undecided.Contains(position) })
-		decided := slices.DeleteFunc(survey.listAnswering(sample), func(relay roster.Index) bool { return slices.Contains(undecided, relay) })
+		// A busy disk can make a relay miss a call, so its last report counts up to the deadline.
 		isOverdue := time.Now().After(deadline)
+		undecided = slices.DeleteFunc(slices.Sorted(maps.Keys(survey.reports)), func(relay roster.Index) bool {
+			return !survey.reports[relay].Undecided.Contains(position) || isOverdue && survey.errors[relay] != nil
+		})
+		decided := slices.DeleteFunc(survey.listAnswering(sample), func(relay roster.Index) bool { return slices.Contains(undecided, relay) })
 		isComplete := len(undecided) == 0 || isOverdue && 2*len(decided) > len(sample) && position >= survey.Head.ReplicatedEnd
 		if isComplete && (isOverdue || !appointment.awaitsIndex(survey)) {
 			return nil

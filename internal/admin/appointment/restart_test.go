@@ -21,6 +21,9 @@ func TestAppointmentJustAfterARestartOfAllRelaysVoidsNoHistory(t *testing.T) {
 				if reportCount++; reportCount < 6 {
 					report.Held, report.Undecided = []chain.Range{{End: 1}}, undecided
 				}
+				if reportCount == 4 {
+					report.Error = "it misses this call"
+				}
 				if report.Undecided.Contains(3) {
 					report.Checkpoint = nil
 				}
