@@ -8,7 +8,8 @@
 Only the operator's node issued tokens meanwhile. In both schedules it stops within 10 s of that roster's publication, so a desk that restarted during a flood got none.
 
 **Fix.** While the bitmap shows that node as absent, the issuer is a relay that has a grant and is present: a directory if there is one, and otherwise one that has been replaced.
-All nodes compute that from public state. The longest waits are now 100 s and 62 s.
+All nodes compute that from public state. The longest waits fell to 100 s and 62 s.
+Both schedules also interrupt pending tips, which are deferred since, so the test has a schedule of its own. With its seeds 1 to 4, 24 of 51 submissions got a busy answer before the fix, and none after it.
 
 If every holder of the key is down, no member can issue, and the wait for the next roster remains.
 
