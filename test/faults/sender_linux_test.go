@@ -144,6 +144,9 @@ func TestCompleteRequestIsBroadcast(t *testing.T) {
 	networktest.RunScenarios(t, []Scenario{{Name: "ConnectionClosedAmong1000Members", Spec: Spec{Relays: 13, IdleMembers: 1000}, IsLong: true,
 		Run: func(network *Network, nodes Group) {
 			const tipCount = 8
+			network.AllowMessages(func(entry client.Entry) bool {
+				return len(entry.Payload) == 1 && entry.Payload[0]-'0' < tipCount
+			})
 			nodes[8].Broadcast(single)
 			for index := range tipCount {
 				connection, err := net.Dial("tcp", nodes[8].Config.APIAddress.String())
