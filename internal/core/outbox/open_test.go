@@ -2,21 +2,29 @@ package outbox_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/knownbug"
 )
 
-// Among 1,000 members, 20 honest desks go down in 2 hours.
+// Colluders that alone hold an attempt suspect the desks that go down before its retry is overdue. Among 1,000 members, 20 honest desks go down in 2 hours.
 func TestEndOfTheRetriesDoesNotShowWhenTheDeskWentDown(t *testing.T) {
-	f := newRenewingFixture(t)
-	withheld := f.submit("")
-	f.runUntil(30)
+	const sampleCount = 10
+	f, longestDelay := newRenewingFixture(t), 0
+	for range sampleCount {
+		f.round = 0
+		f.resetNetwork()
+		withheld := f.submit("")
+		f.runUntil(burstSize)
+		if f.runUntilSent(withheld)[0] == nil {
+			t.Fatal("the broadcast is not retried")
+		}
+		longestDelay = max(longestDelay, f.round-burstSize)
+	}
 	var violation error
-	if distance := f.round - slices.Max(f.attemptRounds[withheld.ID()]); distance < 2*roundsPerHour {
-		violation = fmt.Errorf("the last attempt precedes the stop by %d s", distance)
+	if longestDelay < 2*roundsPerHour {
+		violation = fmt.Errorf("a running desk retries within %d s", longestDelay)
 	}
 	knownbug.ExpectFailure(t, "outage-shows-in-attempts", violation)
 }
