@@ -138,10 +138,3 @@ func (outbox *Outbox) GetDeferralWarning() string {
 	return fmt.Sprintf("a broadcast follows an outage of this node or has had many attempts, and waits so that its arrival does not reveal its sender; "+
 		"it leaves at a random time within %d minutes, so keep the node running", int(latestAt.Sub(outbox.tickedAt)/time.Minute)+1)
 }
-
-// deferRetry hides when the desk goes down from colluders that alone hold an attempt, and await the next.
-func (outbox *Outbox) deferRetry(now clock.Instant, lost *entry) {
-	if spread := outbox.getDeferralSpread(now.Network, lost); now.Local >= lost.deferral.until {
-		lost.deferral = deferral{until: now.Local.Add(time.Duration(outbox.random.Float64() * float64(spread))), latestAt: now.Local.Add(spread)}
-	}
-}
