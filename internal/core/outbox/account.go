@@ -74,6 +74,13 @@ func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bo
 	return outbox.random.Float64() >= outbox.Roster.Parameters.GetSentShare()
 }
 
+// chargeUnstoredWindows follows a crash, which loses what was charged since the last write. A channel has one window per round.
+func (outbox *Outbox) chargeUnstoredWindows() {
+	for tag := range outbox.listPendingTags() {
+		outbox.chargeChannel(tag, outbox.Roster.GetChannelBudget().PromisedCost.RetryBits)
+	}
+}
+
 // getPresentCost returns the cost of a broadcast under the bitmap in use.
 func (outbox *Outbox) getPresentCost() roster.Cost {
 	return outbox.Roster.GetChannelBudget().GetCost(1 - outbox.getAbsentShare()) // chargeWindow corrects this estimate.

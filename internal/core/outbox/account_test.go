@@ -234,3 +234,20 @@ func TestLongQueueOfAChannelIsNotDeferred(t *testing.T) {
 		}
 	}
 }
+
+func TestCrashBeforeTheNextWriteLosesNoChargeOfAWindow(t *testing.T) {
+	f := newMeteredFixture(t, 1000, 1000)
+	sent := f.submit("a")
+	f.runUntil(burstSize)
+	var beforeRetry outbox.Snapshot
+	for len(f.attemptRounds[sent.ID()]) <= burstSize {
+		beforeRetry = f.stored
+		f.runUntil(f.round + 1)
+	}
+	expected := f.stored.Channels[0].SpentBits - f.stored.Channels[0].SpentBits/1000
+	f.stored = beforeRetry
+	f.restart()
+	if f.runUntil(f.round + 1); f.stored.Channels[0].SpentBits < expected || expected <= beforeRetry.Channels[0].SpentBits {
+		t.Errorf("the channel has spent %v bits before the retry and %v after the crash; expected %v", beforeRetry.Channels[0].SpentBits, f.stored.Channels[0].SpentBits, expected)
+	}
+}
