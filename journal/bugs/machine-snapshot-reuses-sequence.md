@@ -34,4 +34,7 @@ restoration, and ends all stored channels. Making stored channels wait for a fre
 and `TestSequenceThatWasSignedTwiceIsNotDeliveredWhileTheDirectoriesAreDown`.
 
 **What remains.** A reader delivers W by its position, a new epoch voids that position, and its directories list N first. The reader must deliver N, which is accepted, and cannot take W back.
-Awaiting W's replication would only narrow that, because an epoch after a lost quorum voids replicated positions too. Expected failure: `TestSequenceIsDeliveredOnceIfANewEpochListsTheOtherBranch`.
+Awaiting W's replication would only narrow that, because an epoch after a lost quorum voids replicated positions too.
+
+No rule avoids it. Let all holders of W be cut off while the new epoch starts. Its directories cannot tell that run from one without W, in which they must list N. If those holders are over 1% of the desks,
+each either delivers N and repeats the sequence, or refuses N and breaks P1. Expected failure: `TestSequenceIsDeliveredOnceIfANewEpochListsTheOtherBranch`.
