@@ -18,14 +18,14 @@ First seen in a fault run with a history of 15 s. An independent campaign of ran
 **A damaged checkpoint** was taken for such a gap and never searched again, which failed a listed tip. The outbox must not request it, because that would show a pending tip. So every node now reads its last 256 stored checkpoints
 at its start, and fetches those that are damaged. The outbox searches an older one again at each decision, in case the node has fetched it for another reason.
 
-**Tests.** `verdict_test.go` of the outbox, and `TestUnlistedOriginalIsNotDeliveredAgainAfterItsKeyHasExpired` of the inbox.
+**Tests.** `verdict_test.go` of the outbox, the long fault tests `CellsLostAfterAGap` and `CellsLostAndDeskAwayFor100Hours`, and `TestUnlistedOriginalIsNotDeliveredAgainAfterItsKeyHasExpired` of the inbox.
 
 **Cost.** A tip that was delivered before the gap has further bursts, and each adds exposure, up to the limit of all retries. One whose listing is in an older damaged checkpoint stays pending until the floor has passed it, or a successor is replicated.
 After a flood, a node stores up to 65,536 keys for good instead of 57 hours.
 
 **What remains.** These tips still fail undelivered, and are reported as failed. In each case the network has lost the record that P2 or P3 needs.
 
-- One that has left its desk, if the desk is then away for over 4/3 of `message_lifetime_hours`, and an epoch loses listings or the index meanwhile. Neither the directories nor the nodes then have a record of a first delivery, so they would deliver a renewal whether or not there was one.
+- One that may have left its desk, if an epoch [loses listings or the index](renewal-after-rebuilt-index.md) while the desk is away for over 4/3 of `message_lifetime_hours`, or beyond the history with a successor. Neither the directories nor the nodes then have a record of a first delivery, so they would deliver a renewal whether or not there was one.
 - One that a release before renewal has signed, once its hour closes. Its ID covers the hour, nodes drop the keys of closed hours, and that release did not store whether the tip had left.
 - A successor of a tip that lies below the floor of a rebuilt index, or was missing at the import. Take a second run, in which the channel has had further tips below the floor, and a restored desk or a dishonest one signs that sequence again.
   The directories have the same state in both runs, and so have readers that have dropped those keys. Listing the tip in the first run thus reorders the channel in the second.

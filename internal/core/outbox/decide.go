@@ -159,8 +159,9 @@ func (outbox *Outbox) isRepeatDue(now clock.Instant, dropped, predecessor *entry
 }
 
 // awaitsDirectories reports whether a burst of e could achieve nothing until checkpoints arrive again, or make room in the pools.
+// It also covers the time until the next decision fails a version that a new epoch has made unsafe.
 func (outbox *Outbox) awaitsDirectories(e *entry) bool {
 	needsListing := inbox.NeedsListing(e.Message)
-	return needsListing && !outbox.Inbox.HasBufferRoom(outbox.conditions.areTokensRequired()) ||
+	return outbox.isRenewedTooFar(e) || needsListing && !outbox.Inbox.HasBufferRoom(outbox.conditions.areTokensRequired()) ||
 		!outbox.Inbox.Chain.IsFresh(outbox.tickedAt) && (needsListing && e.repeatCount > 0 || e.hasGap() && !e.IsCancellable)
 }

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 )
@@ -13,15 +15,34 @@ func (e *entry) hasGap() bool {
 	return e.Search.Result == SearchGapBeforeSending || e.Search.Result == SearchGapAfterSending
 }
 
-// mayHaveUnindexedListing reports whether the directories could list pending a second time, because
-// an epoch since its submission has voided listings, or has rebuilt the index above a gap in the search.
+// mayHaveUnindexedListing reports whether the directories could list pending a second time, because an epoch since its
+// submission has voided listings, or has rebuilt the index above a gap in the search. Renewal.IsUnsent does not rule that out.
 func (outbox *Outbox) mayHaveUnindexedListing(pending *entry) bool {
 	epoch := outbox.Inbox.Chain.Epoch()
-	if epoch == nil {
+	if epoch == nil || pending.IsCancellable {
 		return false
 	}
 	isRebuilt := outbox.Inbox.Chain.Head().IndexStart > 0 && epoch.Base.FloorTime >= pending.SubmittedAt
 	return isRebuilt && pending.hasGap() || max(epoch.Gap.Until, outbox.Inbox.GetLoss().Head.ReplicatedTime) > pending.SubmittedAt
+}
+
+// getLastHarmlessHour returns the latest hour of a version of pending whose second listing no reader would deliver. Readers keep a key for
+// the renewal span. One that has skipped pending with a channel gap, before a successor, recognizes only its first hour.
+func (outbox *Outbox) getLastHarmlessHour(pending *entry) message.Hour {
+	switch {
+	case !pending.Message.IsRenewable() || !outbox.mayHaveUnindexedListing(pending):
+		return unboundedHour
+	case pending.hasGap() && slices.ContainsFunc(outbox.entries, func(e *entry) bool {
+		return e.Receipt.Tag == pending.Receipt.Tag && e.Receipt.Sequence > pending.Receipt.Sequence && e.hasGap() && !e.IsCancellable
+	}):
+		return pending.Renewal.FirstHour
+	}
+	return pending.Renewal.FirstHour + outbox.Inbox.GetRenewalSpan()
+}
+
+// isRenewedTooFar reports whether an epoch has made the present version of pending unsafe after its renewal.
+func (outbox *Outbox) isRenewedTooFar(pending *entry) bool {
+	return pending.Message.Hour() > outbox.getLastHarmlessHour(pending)
 }
 
 // finishListedInGaps ends each broadcast with a gap that a verdict shows to be listed: its own, or a successor's, because the

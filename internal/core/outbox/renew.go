@@ -72,16 +72,12 @@ func (outbox *Outbox) getFirstHour() message.Hour {
 }
 
 // getLastHour returns the latest hour for which pending can be renewed. A renewed version is delivered only if it is listed, so the
-// directories' index prevents a second delivery. Where that may lack the first listing, only the nodes' keys do, which expire.
+// directories' index prevents a second delivery, unless it lacks the first listing.
 func (outbox *Outbox) getLastHour(pending *entry) message.Hour {
-	switch {
-	case pending.Renewal.IsUnsent:
-	case pending.ArrivalCount >= maxArrivalCount:
-		return pending.Renewal.FirstHour + outbox.getLifetime()
-	case outbox.mayHaveUnindexedListing(pending):
-		return pending.Renewal.FirstHour + outbox.Inbox.GetRenewalSpan()
+	if pending.ArrivalCount >= maxArrivalCount && !pending.Renewal.IsUnsent {
+		return min(pending.Renewal.FirstHour+outbox.getLifetime(), outbox.getLastHarmlessHour(pending))
 	}
-	return unboundedHour
+	return outbox.getLastHarmlessHour(pending)
 }
 
 // needsRenewal reports whether the present version of pending must not leave any more.
@@ -100,7 +96,7 @@ func (outbox *Outbox) canSend(pending *entry) bool {
 	if outbox.needsRenewal(pending) {
 		return !pending.IsWithheld && outbox.getFirstHour() <= outbox.getLastHour(pending)
 	}
-	return !pending.IsWithheld && pending.Message.Hour() >= outbox.Inbox.Chain.Head().FirstOpenHour
+	return !pending.IsWithheld && pending.Message.Hour() >= outbox.Inbox.Chain.Head().FirstOpenHour && !outbox.isRenewedTooFar(pending)
 }
 
 // renewChannel renews first and its successors, for one hour. They are sent only once that is
@@ -128,7 +124,7 @@ func (outbox *Outbox) renewChannel(now clock.Network, first *entry) {
 		if waiting.Message, waiting.withToken, waiting.hasTokenBurst = renewed, nil, false; waiting.phase == phaseSending {
 			waiting.phase = phaseWaiting
 		}
-		if waiting.Renewal.IsUnsent {
+		if waiting.Renewal.IsUnsent && (waiting.IsCancellable || !waiting.hasGap()) {
 			waiting.SubmittedAt, waiting.Renewal.FirstHour = now, hour
 		}
 		waiting.isRenewalUnstored, predecessor = true, renewed.Reference()

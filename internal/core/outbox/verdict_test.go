@@ -329,3 +329,42 @@ func TestBroadcastThatARebuiltIndexMayLackIsNotRenewedAfterItsKeysHaveExpired(t 
 	f.assertState(sent, outbox.StateFailed)
 	f.assertAttempts(sent, 1, 2)
 }
+
+// Only a broadcast that has had no burst, and has met no crash, has certainly not been listed.
+func TestRebuiltIndexGetsNoRenewalThatReadersCouldDeliverTwiceOrOutOfOrder(t *testing.T) {
+	for name, test := range map[string]struct {
+		tipCount, absentHourCount int
+		hasBursts, isCleanStop    bool
+		isSent                    bool
+	}{
+		"seems unsent, keys have expired":   {tipCount: 1, absentHourCount: 85},
+		"certainly unsent":                  {tipCount: 2, absentHourCount: 85, isCleanStop: true, isSent: true},
+		"has left, readers have its key":    {tipCount: 1, absentHourCount: 27, hasBursts: true, isSent: true},
+		"a channel gap may have skipped it": {tipCount: 2, absentHourCount: 27, hasBursts: true},
+	} {
+		for _, returnsBeforeRebuild := range []bool{false, true} {
+			t.Logf("%s, returns before the rebuild: %t", name, returnsBeforeRebuild)
+			f := newFixture(t)
+			f.Roster.Parameters.MessageLifetimeHours = 24
+			waiting := f.submitMany(nextInChannel, test.tipCount)
+			if test.hasBursts {
+				f.runUntil(2 * burstSize)
+			}
+			f.stored.IsFromCleanStop = test.isCleanStop
+			outages["restart"](f, test.absentHourCount*roundsPerHour)
+			f.directory.header.FirstOpenHour = message.GetHour(f.getTime().Network) - 1
+			clear(f.attemptRounds)
+			if returnsBeforeRebuild { // It is renewed while no checkpoints arrive.
+				f.skipHistory()
+				f.runUntil(f.round + 60)
+			}
+			f.rebuildIndex()
+			f.runWithCheckpoints(300)
+			if isSent := len(f.attemptRounds[waiting[0].ID()]) > 0; isSent != test.isSent {
+				t.Errorf("the attempts were in the rounds %v", f.attemptRounds)
+			} else if !isSent {
+				f.assertState(waiting[0], outbox.StateFailed)
+			}
+		}
+	}
+}
