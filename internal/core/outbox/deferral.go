@@ -135,6 +135,6 @@ func (outbox *Outbox) GetDeferralWarning() string {
 	if latestAt == 0 {
 		return ""
 	}
-	return fmt.Sprintf("a broadcast follows an outage of this node or has had many attempts, and waits so that its arrival does not reveal its sender; "+
-		"it leaves at a random time within %d minutes, so keep the node running", int(latestAt.Sub(outbox.tickedAt)/time.Minute)+1)
+	return fmt.Sprintf("a tip follows an outage of this desk or has had many attempts, and waits so that its arrival does not reveal its sender; "+
+		"it leaves at a random time within %d minutes, so keep Treecast running and do not send it again", int(latestAt.Sub(outbox.tickedAt)/time.Minute)+1)
 }

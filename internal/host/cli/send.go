@@ -144,9 +144,20 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 		if receipt.HasSpread {
 			return fmt.Errorf("%w; it has spread and only awaits the directories, so do not send it again", errStillPending)
 		}
+		printDeferral(ctx, nodeClient)
 		return fmt.Errorf("%w; the node keeps sending it", errStillPending)
 	default:
 		return fmt.Errorf("%w: the node could not confirm it; some nodes may have delivered it", client.ErrOutcomeUnknown)
+	}
+}
+
+// printDeferral explains a wait that is deliberate, so that the user does not send the tip again.
+func printDeferral(ctx context.Context, nodeClient *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status, _ := nodeClient.GetStatus(ctx) // After an error it has no warnings.
+	if warning, exists := status.FindWarning("broadcast_deferred"); exists {
+		printRisk(warning.Message)
 	}
 }
 

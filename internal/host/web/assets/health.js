@@ -12,7 +12,6 @@ const textByWarningCode = {
   roster_stale: 'Treecast is fetching the new list of members. You cannot send until it has.',
   catching_up: 'Treecast is fetching the tips that it missed. You cannot send until it has.',
   checking_channels: 'Treecast is checking that your channels are up to date. You can continue them in a moment.',
-  broadcast_deferred: 'A tip was pending while this desk was offline, or has failed to arrive many times. To hide its sender, it leaves at a random time within an hour, or within eight hours in a network of under 7,200 members. Keep Treecast running.',
   broadcast_withheld: 'A tip was not sent any further, because that would have revealed its sender. If it is not in the list, send it again later.',
   majority_unproven: 'This computer reaches too little of the network. Your tips stay pending until it reaches more.',
   backlogged: 'This computer is behind the network. Your tips stay pending until it catches up.',
