@@ -205,11 +205,33 @@ var senderOutages = []Scenario{
 		successor := sender.Store(anonymous)
 		nodes.RestartAt(offset + 23*hour)
 		network.CheckPending(second, first, successor)
-		first.AllowFailure()
 		nodes.RestartAt(offset + 26*hour)
 		network.Heal()
 		sender.Broadcast(single)
 		network.WaitUntilAccepted(minute, successor)
+	}},
+	{Name: "CellsLostAndDeskAwayFor100Hours", Spec: Spec{Relays: 9, Desks: 1, EditParameters: enableRenewal}, IsLong: true, Run: func(network *Network, nodes Group) {
+		sender := nodes[9]
+		dropCells(sender)
+		tips := Tips{sender.Store(single), sender.Store(anonymous), sender.Store(anonymous)}
+		network.CheckPending(10*second, tips...)
+		sender.Stop()
+		network.Heal()
+		nodes.RestartAt(100 * hour)
+		network.WaitUntilAccepted(minute, tips...)
+	}},
+	{Name: "CellsLostAfterAGap", Spec: Spec{Relays: 9, Desks: 1, History: 15 * second}, IsLong: true, Run: func(network *Network, nodes Group) {
+		sender := nodes[9]
+		sender.MayHaveGaps = true
+		dropCells(sender)
+		tip := sender.Store(single)
+		network.CheckPending(5*second, tip)
+		sender.Stop()
+		nodes[:9].WaitForRemoval(nodes[1].Broadcast(single))
+		sender.Start()
+		network.CheckPending(150*second, tip)
+		network.Heal()
+		network.WaitUntilAccepted(4*minute, tip)
 	}},
 	{Name: "FeedWithSyncsOf250Milliseconds", Spec: Spec{Relays: 20}, IsLong: true, Run: func(network *Network, nodes Group) {
 		nodes[9].Inject("fsync,fdatasync:delay_enter=250ms")

@@ -74,7 +74,7 @@ func broadcastInChannels(senders Group, channelCount, totalRate int, submission 
 
 // dropCells drops the large datagrams of sender until Heal. Its probes and its gossip pass.
 func dropCells(sender *Node) {
-	sender.Network.AddRules(fmt.Sprintf("udp sport %d udp length > 900 drop", sender.Port))
+	sender.FilterDatagrams("udp length > 900 drop")
 }
 
 // storeUnsent stores count tips that cannot leave sender, and stops it.

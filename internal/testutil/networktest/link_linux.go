@@ -14,10 +14,16 @@ const (
 	minUplinkKbits   = 2000
 )
 
-// markConnections marks the TCP connections that the node opens with its group ID.
+// markConnections marks the TCP connections that the node opens, and its datagrams, with its group ID.
 func (node *Node) markConnections() {
 	node.Network.RunProgram("nft", fmt.Sprintf(`table inet marks { chain output { type filter hook output priority 0;
-		tcp flags & (syn | ack) == syn meta skgid %[1]d ct mark set %[1]d; }; }`, node.groupID))
+		tcp flags & (syn | ack) == syn meta skgid %[1]d ct mark set %[1]d;
+		meta l4proto udp meta skgid %[1]d meta mark set %[1]d; }; }`, node.groupID))
+}
+
+// FilterDatagrams applies an nftables statement to the datagrams of the node, until Heal. A desk that does not relay sends them from a random port.
+func (node *Node) FilterDatagrams(statement string) {
+	node.Network.AddRules(fmt.Sprintf("meta mark %d %s", node.groupID, statement))
 }
 
 // Protocol selects the packets that a fault affects.
