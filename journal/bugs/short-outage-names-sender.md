@@ -12,7 +12,8 @@ The [hold](../../docs/protocol.md#the-hold) in proportion to the outage bounds h
 **Fix.** Every anonymous tip that is pending during an outage is [deferred](../../docs/protocol.md#the-deferral) uniformly within the time in which 72 desks return, and then travels in windows.
 
 - One predicate, `Conditions.isAvailable`, defines an outage for the deferral, the hold and a channel's account. It includes a failing disk, and 3 s without a reply to any probe, because a node lacks a majority only much later.
-- A deferral refuses no tip. Deferred tips do not count toward the queue, and a successor waits for as long as its predecessor does.
+- Network time counts too, because the monotonic clock of a suspended computer can stop.
+- A deferral refuses no tip, and reserves no token. Deferred tips do not count toward the queue, and a successor waits for as long as its predecessor does.
 - A signed question has its own draw. Its recipient could otherwise name the sender of the tips that left with it.
 - The rate of returns is assumed and not measured, because colluders can fake returns.
 
@@ -20,6 +21,8 @@ The [hold](../../docs/protocol.md#the-hold) in proportion to the outage bounds h
 Storing the drawn hold would have dated the tips' departure, and storing the outage's start would have held a desk that restarts often for ever. The outage is dated by the stored head, because `current_until` is set only at a sender.
 
 **Tests.** `deferral_test.go`, `hold_test.go` and `TestGuessAmongReturnedDesksRarelyNamesTheSenderAfterAShortOutage` of the outbox. The simulator permits a deferral only for a tip that has met an outage, and awaits those of 50,000 members.
+
+The kept schedule `withheld-tip-164` now simulates 3.6 hours of deferral among 42 peers, which took 9 to 11 minutes on a loaded machine. It needs `-long`, and CI runs it among 10 peers.
 
 **Cost.** By calculation, such a tip waits 4.3 minutes on average among 50,000 desks, and 3.6 hours among 1,000. Small networks defer nothing. Colluders that can keep a desk unready for 3 s can delay its pending tips as long.
 

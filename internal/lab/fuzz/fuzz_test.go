@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"flag"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -57,6 +58,8 @@ func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 	}
 }
 
+var runsLong = flag.Bool("long", false, "also run the schedules in testdata/long, which take many minutes")
+
 // Each file in and below testdata is a schedule that once broke a promise.
 func TestRegressionsKeepThePromises(t *testing.T) {
 	var paths []string
@@ -71,6 +74,9 @@ func TestRegressionsKeepThePromises(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			if filepath.Base(filepath.Dir(path)) == "long" && !*runsLong {
+				t.Skip("needs -long")
+			}
 			t.Parallel()
 			document, err := os.ReadFile(path)
 			if err != nil {
