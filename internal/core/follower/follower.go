@@ -154,7 +154,7 @@ func (follower *Follower) isRedundant(added *chain.Checkpoint) bool {
 // isConflicting leaves the heads from before a skip to VerifyAncestors, because they may be of an abandoned branch.
 func (follower *Follower) isConflicting(added *chain.Checkpoint) bool {
 	for index, known := range slices.Backward(follower.recent) {
-		if known.Epoch == added.Epoch && !canPrecede(known.Checkpoint, added) && !canPrecede(added, known.Checkpoint) {
+		if known.ContradictsOrder(added) {
 			return true
 		}
 		if follower.unverified.End > 0 && !follower.hasPrevious(index) {
@@ -162,18 +162,6 @@ func (follower *Follower) isConflicting(added *chain.Checkpoint) bool {
 		}
 	}
 	return false
-}
-
-// canPrecede reports whether earlier can be later or one of its ancestors. Across missing heights it has only the monotonic fields to compare.
-func canPrecede(earlier, later *chain.Checkpoint) bool {
-	switch later.Height {
-	case earlier.Height:
-		return later.Hash() == earlier.Hash()
-	case earlier.Height + 1:
-		return later.Previous == earlier.Hash()
-	}
-	return earlier.Height < later.Height && earlier.Time <= later.Time && earlier.Listed.End <= later.Listed.First &&
-		earlier.ReplicatedHeight <= later.ReplicatedHeight
 }
 
 // ListRecent returns the checkpoints of this epoch above a height that are still in memory, oldest first.

@@ -41,6 +41,8 @@ type headLink struct {
 	sentEpoch                   chain.EpochID
 	// sentLossTime is the ReplicatedTime of the latest wire.Frame.Loss for the neighbor.
 	sentLossTime clock.Network
+	// sentConflictTime and sentSkipTime are the Time of the latest abandoned head and of the latest skipped one for the neighbor.
+	sentConflictTime, sentSkipTime clock.Network
 	// The neighbor gets each height of servedEpoch once.
 	servedEpoch  chain.EpochID
 	servedHeight chain.Height
@@ -96,8 +98,26 @@ func (gossip *Gossip) sendEpoch(neighbor *link) {
 		neighbor.heads.sentLossTime = loss.Head.ReplicatedTime
 		gossip.sendAlone(neighbor, &wire.Frame{Epoch: loss.Epoch.Bytes(), Loss: new(loss.Head)})
 	}
+	if gossip.isOnSameEpoch(neighbor) {
+		gossip.sendForks(neighbor)
+	}
 	if epoch := gossip.Inbox.Chain.Epoch(); neighbor.hasStatus && epoch.ID() > max(neighbor.status.Epoch, neighbor.heads.sentEpoch) {
 		neighbor.heads.sentEpoch, gossip.getFrame(neighbor).Epoch = epoch.ID(), epoch.Bytes()
+	}
+}
+
+// sendForks gives a neighbor the latest conflict, and an outbound one the heads that only its resumptions can contradict.
+func (gossip *Gossip) sendForks(neighbor *link) {
+	state := &neighbor.heads
+	if conflict := gossip.Inbox.GetConflict(); conflict.Abandoned.Time > state.sentConflictTime {
+		state.sentConflictTime = conflict.Abandoned.Time
+		gossip.sendAlone(neighbor, &wire.Frame{Loss: new(conflict.Abandoned), Rival: new(conflict.Rival)})
+	}
+	for head := range gossip.Inbox.ListUncomparedHeads() {
+		if neighbor.isOutbound && head.Time > state.sentSkipTime {
+			state.sentSkipTime = head.Time
+			gossip.sendAlone(neighbor, &wire.Frame{Loss: new(*head)})
+		}
 	}
 }
 
@@ -112,6 +132,10 @@ func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wi
 		if gossip.Inbox.HandleEpoch(now, epoch); frame.Loss != nil {
 			gossip.Inbox.HandleLoss(&chain.Branch{Epoch: epoch, Head: *frame.Loss})
 		}
+	} else if frame.Loss != nil && frame.Rival != nil {
+		gossip.Inbox.HandleConflict(&chain.Conflict{Abandoned: *frame.Loss, Rival: *frame.Rival})
+	} else if frame.Loss != nil {
+		gossip.Inbox.HandleSkippedHead(frame.Loss)
 	}
 	if frame.HeadRequest != nil {
 		gossip.serveHeads(now.Local, neighbor, *frame.HeadRequest)

@@ -37,7 +37,7 @@ func (gossip *Gossip) chargeWork(neighbor *link, frame *wire.Frame) bool {
 	if meter.idleFrameCount++; frame.Bitmap != nil {
 		meter.frameCost += bitmapCost
 	}
-	if frame.Epoch != nil {
+	if frame.Epoch != nil || frame.Loss != nil {
 		meter.frameCost += epochCost
 	}
 	if len(frame.Requests) == 0 && len(frame.Bodies) == 0 && (frame.DirectoryMessage == nil || !gossip.isDirectoryPeer(neighbor.peer)) {

@@ -58,6 +58,9 @@ func (inbox *Inbox) finishBranchChange() bool {
 	if voidEpoch != change.epoch && voidHead != nil && voidHead.Listed.End > change.fork.End {
 		inbox.rememberVoidBranch(chain.Branch{Epoch: voidEpoch, Head: voidHead.GetSignedHeader()}, change.fork.End)
 	}
+	if voidEpoch != change.epoch && inbox.Chain.GetUnverified().End > 0 {
+		inbox.recordSkip(voidHead)
+	}
 	inbox.withdrawCompleteness(change.fork.Time)
 	inbox.change, inbox.newMatches = branchChange{}, matchSet{}
 	inbox.replication, inbox.history.end = replication{logEnd: inbox.Log.End()}, change.base.Listed.End
@@ -86,7 +89,8 @@ func (inbox *Inbox) undoVoidPositions() (err error) {
 		change.isAligned, change.undoneEnd = true, change.fork.End
 	}
 	if head.Floor > change.fork.End { // The node has dropped the checkpoints that name those messages.
-		return inbox.undoDeliveriesSince(change.fork.Time)
+		inbox.reportOwnConflict()
+		return inbox.undoDeliveriesSince(change.fork.Time, inbox.Log.End())
 	}
 	for ; change.undoneEnd < head.Listed.End; change.undoneEnd++ {
 		if err := inbox.undoDelivery(change.undoneEnd, change.head == nil); err != nil {
@@ -112,7 +116,7 @@ func (inbox *Inbox) undoAbandoned(abandoned chain.Range) bool {
 
 // undoBefore implements follower.Undoer.UndoBefore.
 func (inbox *Inbox) undoBefore(end chain.Position, floorTime clock.Network) bool {
-	if inbox.undoDeliveriesSince(floorTime) != nil {
+	if inbox.reportOwnConflict(); inbox.undoDeliveriesSince(floorTime, inbox.Log.End()) != nil {
 		return false
 	}
 	for _, listed := range inbox.newMatches.logged {

@@ -97,8 +97,11 @@ type Inbox struct {
 	unlistedCursor Position
 	// newMatches date from the present verification, which may find that those messages also have a void position.
 	newMatches matchSet
-	skips      skipState
-	declined   declinedOffers
+	forks      Forks
+	// skipHeadCount is pool.headCount at the latest addition to forks.Skipped.
+	skipHeadCount uint32
+	skips         skipState
+	declined      declinedOffers
 }
 
 // New returns an Inbox that resumes from the log's stored Progress.
@@ -141,6 +144,7 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 	inbox.advanceSlots()
 	inbox.applyBudget()
 	inbox.recordLoss()
+	inbox.recordConflict()
 	inbox.recordGap()
 	inbox.finishMigration()
 	inbox.updateCompleteHeight()
@@ -148,6 +152,7 @@ func (inbox *Inbox) Tick(now clock.Instant, isTimeProven bool) {
 		inbox.nextSweepAt = now.Local.Add(sweepInterval)
 		inbox.deliverOverdue()
 		inbox.offerUnimported()
+		inbox.sweepForks()
 		inbox.offerUnlisted()
 		inbox.applyRetention(inbox.sweepPool())
 	}
@@ -180,7 +185,7 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 	if inbox.now = inbox.selectTime(now); inbox.IsRestoring() || inbox.change.epoch != nil {
 		return nil
 	}
-	previousEnd, wasFresh := inbox.Chain.Head().Listed.End, inbox.Chain.IsFresh(now.Local)
+	previous, previousHead, wasFresh := inbox.Chain.Head(), inbox.Chain.GetHeadCheckpoint(), inbox.Chain.IsFresh(now.Local)
 	result, err := inbox.Chain.AddCheckpoint(now, checkpoint)
 	switch {
 	case err != nil:
@@ -191,14 +196,22 @@ func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkp
 		if inbox.expireDiscarded(checkpoint); !wasFresh {
 			inbox.pool.resumedAt = now.Local
 		}
-		inbox.recordHead(checkpoint, previousEnd)
+		if !checkpoint.ContinuesHistory(previous) {
+			inbox.recordSkip(previousHead)
+		}
+		inbox.compareWithSkipped(checkpoint)
+		inbox.recordResumption(previous, checkpoint)
+		inbox.recordHead(checkpoint, previous.Listed.End)
 		inbox.openPositions(checkpoint, checkpoint.Listed, PriorityUrgent, maxUrgentCount)
 		inbox.applyVerdictsToPool(checkpoint)
 		inbox.findPredecessors()
 		inbox.updateCompleteHeight()
 	case result == follower.ResultOtherBranch:
+		inbox.recordSkip(previousHead)
+		inbox.compareWithSkipped(checkpoint)
 		inbox.followBranch(checkpoint)
 	case result == follower.ResultStored:
+		inbox.compareWithSkipped(checkpoint)
 		inbox.openPositions(checkpoint, checkpoint.Listed, PriorityHistory, 0)
 		inbox.advanceSlots()
 	}

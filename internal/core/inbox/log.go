@@ -73,6 +73,7 @@ type Progress struct {
 	Void    Void
 	// EvictedKeys has the log positions of the early keys for which EarlyKeys had no room.
 	EvictedKeys chain.RangeSet
+	Forks       Forks
 }
 
 // MaxEarlyKeyCount bounds Progress.EarlyKeys.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/core/follower"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -30,6 +31,7 @@ func (inbox *Inbox) restoreProgress(stored *Progress) {
 	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated.clone()
 	inbox.openGaps, inbox.earlyKeys.evicted = slices.Clone(stored.OpenGaps), slices.Clone(stored.EvictedKeys)
 	inbox.skips.mayHaveSkips, inbox.skips.end, inbox.void = stored.MayHaveSkips, stored.SkipEnd, stored.Void.clone()
+	inbox.forks = stored.Forks.clone()
 	logEnd := inbox.Log.End()
 	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}
 	inbox.persistence.isHeadStale = stored.Epoch != nil && inbox.Chain.GetStoredEnd() > inbox.Chain.Head().Listed.End
@@ -70,7 +72,10 @@ func (inbox *Inbox) restoreTail() bool {
 func (inbox *Inbox) restoreHead() bool {
 	checkpoint, err := inbox.Chain.ReadCheckpoint(inbox.Chain.GetStoredEnd() - 1)
 	if checkpoint != nil {
-		_, _ = inbox.Chain.AddCheckpoint(clock.Instant{}, checkpoint) // An invalid one changes nothing.
+		previous := inbox.Chain.GetHeadCheckpoint()
+		if result, _ := inbox.Chain.AddCheckpoint(clock.Instant{}, checkpoint); result == follower.ResultHead { // An invalid one changes nothing.
+			inbox.recordSkip(previous)
+		}
 		inbox.history.end = inbox.Chain.Head().Listed.End
 	}
 	inbox.persistence.isHeadStale = err != nil
@@ -122,6 +127,6 @@ func (inbox *Inbox) saveProgress(isUrgent bool) {
 		Done: slices.Clone(inbox.done), Gaps: slices.Clone(inbox.gaps), CompleteUntil: inbox.completeUntil, BarHour: inbox.barHour,
 		OpenGaps: slices.Clone(inbox.openGaps), EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention),
 		Migrated: inbox.migrated.clone(), MayHaveSkips: inbox.skips.mayHaveSkips, SkipEnd: inbox.skips.end, Void: inbox.void.clone(),
-		EvictedKeys: slices.Clone(inbox.earlyKeys.evicted),
+		EvictedKeys: slices.Clone(inbox.earlyKeys.evicted), Forks: inbox.forks.clone(),
 	}, isUrgent)
 }

@@ -59,9 +59,9 @@ func (inbox *Inbox) undoDelivery(position chain.Position, isInOrder bool) error 
 	return err
 }
 
-// undoDeliveriesSince makes all messages unlisted that can have been listed from start on. Most were delivered before their listing.
-func (inbox *Inbox) undoDeliveriesSince(start clock.Network) (err error) {
-	first, end := inbox.Log.Start(), inbox.Log.End()
+// undoDeliveriesSince makes all messages before end unlisted that can have been listed from start on. Most were delivered before their listing.
+func (inbox *Inbox) undoDeliveriesSince(start clock.Network, end Position) (err error) {
+	first := min(inbox.Log.Start(), end)
 	earlierCount := sort.Search(int(end-first), func(offset int) bool {
 		appendTime, readErr := inbox.Log.ReadAppendTime(first + Position(offset))
 		err = cmp.Or(err, readErr)
@@ -113,6 +113,7 @@ func (inbox *Inbox) offerUnlisted() {
 			// Other nodes may have forgotten the keys of the hours that this one has, and would deliver those messages twice.
 			if logged := Position(span.First) + Position(offset); fingerprint == (message.Fingerprint{}) || fingerprint.Hour < inbox.Log.FirstIndexedHour() {
 				unlisted.Remove(getLogRange(logged, logged+1))
+				inbox.reportOwnConflict()
 			} else {
 				inbox.restoreEarlyKey(EarlyKey{fingerprint, logged, true})
 			}
@@ -130,6 +131,7 @@ func (inbox *Inbox) isUnlisted(entry *Entry) bool {
 
 // dropUnlisted gives up the void message at a log position.
 func (inbox *Inbox) dropUnlisted(logged Position) {
+	inbox.reportOwnConflict()
 	if inbox.void.Unlisted.Remove(getLogRange(logged, logged+1)); logged < inbox.void.LogEnd {
 		inbox.HandleLoss(&inbox.void.Own)
 	}

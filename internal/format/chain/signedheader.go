@@ -16,6 +16,15 @@ func (checkpoint *Checkpoint) GetSignedHeader() SignedHeader {
 	return signed
 }
 
+// ToCheckpoint returns a checkpoint without verdicts or an encoding, for a comparison or a verification. A SignatureCount out of range yields no signatures.
+func (signed *SignedHeader) ToCheckpoint() *Checkpoint {
+	checkpoint := &Checkpoint{Header: signed.Header, hash: signed.ComputeHash()}
+	if int(signed.SignatureCount) <= len(signed.Signatures) {
+		checkpoint.Signatures = signed.Signatures[:signed.SignatureCount]
+	}
+	return checkpoint
+}
+
 // Branch is the head of a chain that a later epoch has left, with the epoch under which it was signed.
 type Branch struct {
 	// Epoch is nil only in the zero Branch.
@@ -27,7 +36,7 @@ type Branch struct {
 // voids. Their keys retire as in SignEpoch, and a handover refutes every report of later positions.
 func (epoch *Epoch) VoidsReplicated(network keys.NetworkID, branch *Branch) bool {
 	head := &branch.Head
-	if head.Epoch == 0 || head.Epoch != branch.Epoch.ID() || head.Epoch >= epoch.ID() || int(head.SignatureCount) > len(head.Signatures) {
+	if head.Epoch == 0 || head.Epoch != branch.Epoch.ID() || head.Epoch >= epoch.ID() {
 		return false
 	}
 	if terms := epoch.ListTermsFrom(head.Epoch); terms[0].ID == head.Epoch && terms[1].Start.isHandover() && head.ReplicatedEnd > terms[1].Start.End {
@@ -35,6 +44,5 @@ func (epoch *Epoch) VoidsReplicated(network keys.NetworkID, branch *Branch) bool
 	}
 	validEnd := epoch.FindFork(branch.Epoch).End
 	isRetired := branch.Epoch.Number()+1 < epoch.Number() && validEnd <= epoch.Base.Floor
-	checkpoint := &Checkpoint{Header: head.Header, Signatures: head.Signatures[:head.SignatureCount], hash: head.ComputeHash()}
-	return !isRetired && head.ReplicatedEnd > validEnd && branch.Epoch.verifyQuorum(network, checkpoint) == nil
+	return !isRetired && head.ReplicatedEnd > validEnd && branch.Epoch.verifyQuorum(network, head.ToCheckpoint()) == nil
 }

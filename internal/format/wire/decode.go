@@ -87,14 +87,22 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	if parts&hasFields != 0 {
 		frame.UnknownFields = reader.readFields()
 	}
+	if fields := frame.UnknownFields; len(fields) > 0 && fields[0].Tag == rivalTag {
+		frame.Rival, frame.UnknownFields = reader.parseSignedHeader(fields[0].Value), append([]extension.Field(nil), fields[1:]...)
+	}
 	frame.Pushes = readList(reader, parts&hasPushes, "push count", MaxPushCount, func() Push { return reader.readPush(network) })
 	if parts&hasLoss != 0 {
-		frame.Loss = &chain.SignedHeader{}
-		if encoded := reader.readBytes(binary.Size(frame.Loss)); !codec.Decode(encoded, frame.Loss) || !bytes.Equal(encoded, codec.Append(nil, frame.Loss)) {
-			reader.fail(errors.New("the header of a loss is not canonical"))
-		}
+		frame.Loss = reader.parseSignedHeader(reader.readBytes(binary.Size(chain.SignedHeader{})))
 	}
 	return frame
+}
+
+func (reader *frameReader) parseSignedHeader(encoded []byte) *chain.SignedHeader {
+	signed := &chain.SignedHeader{}
+	if !codec.Decode(encoded, signed) || !bytes.Equal(encoded, codec.Append(nil, signed)) {
+		reader.fail(errors.New("the header of a loss is not canonical"))
+	}
+	return signed
 }
 
 func (reader *frameReader) readPush(network keys.NetworkID) Push {

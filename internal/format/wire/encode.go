@@ -32,6 +32,9 @@ const (
 	allParts = 1<<iota - 1
 )
 
+// rivalTag is the extension field of Frame.Rival.
+const rivalTag extension.Tag = 0
+
 // AppendFrame appends the encoding of frame to encoded.
 func AppendFrame(encoded []byte, frame *Frame) []byte {
 	writer := frameWriter{encoded: encoded}
@@ -59,7 +62,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		frame.Hello != nil, frame.Status != nil, len(frame.Offers) > 0, len(frame.Requests) > 0, len(frame.Bodies) > 0,
 		frame.HeadRequest != nil, frame.Heads != nil, frame.ListRequest != nil, frame.Lists != nil, len(frame.Epoch) > 0,
 		len(frame.DirectoryMessage) > 0, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil,
-		frame.RosterChunk != nil, len(frame.UnknownFields) > 0, len(frame.Pushes) > 0, frame.Loss != nil,
+		frame.RosterChunk != nil, len(frame.UnknownFields) > 0 || frame.Rival != nil, len(frame.Pushes) > 0, frame.Loss != nil,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -83,7 +86,11 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	writer.writeChainParts(frame)
 	writer.writeOptionalBytes(frame.Bitmap)
 	writer.writeRosterParts(frame)
-	writer.writeOptionalBytes(extension.Append(nil, frame.UnknownFields))
+	fields := frame.UnknownFields
+	if frame.Rival != nil {
+		fields = append([]extension.Field{{Tag: rivalTag, Value: codec.Append(nil, frame.Rival)}}, fields...)
+	}
+	writer.writeOptionalBytes(extension.Append(nil, fields))
 	writer.writeCount(len(frame.Pushes))
 	for _, pushed := range frame.Pushes {
 		writer.writeVarint(uint64(pushed.ForwardCount))

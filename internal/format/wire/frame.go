@@ -63,7 +63,8 @@ type Frame struct {
 	// Epoch is the encoding of a chain.Epoch, not yet verified. It goes to a neighbor with an older one.
 	Epoch []byte
 	// Loss is a void head whose replicated messages may not be listed again. It is not yet verified. Epoch is then its own.
-	Loss *chain.SignedHeader
+	// Without Epoch, it is a head that may be of an abandoned branch, and Rival, if that is set, makes a chain.Conflict of it.
+	Loss, Rival *chain.SignedHeader
 	// DirectoryMessage passes between two directories.
 	DirectoryMessage []byte
 	// Bitmap is the next item of the link's availability.Stream, not yet verified.

@@ -60,6 +60,7 @@ func TestFramesRoundTrip(t *testing.T) {
 			Lists:            replies.Draw(t, "lists"),
 			Epoch:            drawList(t, "epoch", rapid.Byte()),
 			Loss:             rapid.SampledFrom([]*chain.SignedHeader{nil, {}, full.Loss}).Draw(t, "loss"),
+			Rival:            rapid.SampledFrom([]*chain.SignedHeader{nil, {}, full.Loss}).Draw(t, "rival"),
 			DirectoryMessage: drawList(t, "directoryMessage", rapid.Byte()),
 			Bitmap:           drawList(t, "bitmap", rapid.Byte()),
 			UnknownFields:    rapid.SampledFrom([][]extension.Field{nil, full.UnknownFields}).Draw(t, "fields"),
@@ -85,7 +86,7 @@ func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, wire.MaxRequestCount), slices.Repeat([]*message.Message{frame.Bodies[0].WithToken(message.Token{})}, wire.MaxRequestCount)
 	frame.Pushes = slices.Repeat(frame.Pushes, wire.MaxPushCount)
 	frame.Epoch = make([]byte, chain.MaxEpochSize)
-	frame.UnknownFields = []extension.Field{{Value: make([]byte, extension.MaxSize-4)}}
+	frame.UnknownFields = []extension.Field{{Tag: 1, Value: make([]byte, extension.MaxSize-4)}}
 	frame.Bitmap = make([]byte, wire.MaxBitmapSize)
 	frame.RosterOffer, frame.RosterRequest = &wire.RosterOffer{Certificate: make([]byte, wire.MaxCertificateSize)}, &wire.RosterRequest{}
 	frame.RosterChunk = &wire.RosterChunk{Chunk: roster.Chunk{Records: make([]byte, roster.MaxChunkSize)}}

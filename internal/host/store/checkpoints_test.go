@@ -25,6 +25,10 @@ func newFullProgress() *inbox.Progress {
 		RetentionMarks: []inbox.RetentionMark{{End: 12, Position: 13}},
 		Migrated:       inbox.Migrated{LogEnd: 1, CompleteUntil: 14, MissedUntil: 15, ChannelGaps: []inbox.Gap{{Sequence: 16}}, Offered: chain.RangeSet{{End: 17}}, IsMatched: true},
 		Unverified:     chain.Range{First: 18, End: 19}, OpenGaps: []inbox.Gap{{Sequence: 20}}, Void: inbox.Void{RecordedUntil: 21, Unlisted: chain.RangeSet{{End: 22}}},
+		Forks: inbox.Forks{
+			Skipped: []inbox.SkippedHead{{LogEnd: 23, IsComplete: true}}, Resumptions: []chain.SignedHeader{{SignatureCount: 24}},
+			Own: chain.Conflict{Rival: chain.SignedHeader{SignatureCount: 25}}, Loss: chain.Conflict{Abandoned: chain.SignedHeader{SignatureCount: 26}}, RecordedUntil: 27,
+		},
 	}
 }
 

@@ -19,7 +19,7 @@ func getFormatVersion(magic string) uint32 {
 		return 2
 	}
 	if magic == manifestMagic {
-		return 3
+		return 4
 	}
 	if magic == outboxMagic {
 		return 7

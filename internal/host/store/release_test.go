@@ -48,7 +48,7 @@ func TestLogOfTheFirstReleaseDecodesAndEncodesToTheSameBytes(t *testing.T) {
 	requireNoError(t, err)
 	endCursor, progress := store.EndCursor(), store.Log().StoredProgress()
 	requireNoError(t, store.Close())
-	requireEqual(t, "version of the new manifest", readFileVersion(readLogFile(manifestName)), 3)
+	requireEqual(t, "version of the new manifest", readFileVersion(readLogFile(manifestName)), 4)
 	obsoletePath := store.log.getPath("1.keys" + keyMirrorSuffixV1)
 	requireNoError(t, os.WriteFile(obsoletePath, nil, fileMode))
 

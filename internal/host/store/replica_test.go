@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"context"
 	"os"
 	"slices"
@@ -66,14 +67,17 @@ func TestEvictedKeysOutlastARestart(t *testing.T) {
 	})
 }
 
-func TestManifestOfVersion2IsRead(t *testing.T) {
-	root := manifest{epochs: []epoch{{}}, progress: &inbox.Progress{SkipEnd: 7}}
-	encoded := root.encode(testNetwork)
-	encoded = encoded[:len(encoded)-listCountSize-checksumSize]
-	byteOrder.PutUint32(encoded[len(manifestMagic):], 2)
-	decoded, err := decodeManifest(testNetwork, appendChecksum(encoded, 0, 0))
-	requireNoError(t, err)
-	requireEqual(t, "SkipEnd", decoded.progress.SkipEnd, 7)
+func TestManifestsOfVersions2And3AreRead(t *testing.T) {
+	forksSize := 2*listCountSize + 2*binary.Size(chain.Conflict{}) + 8
+	for version, absentSize := range map[uint32]int{2: listCountSize + forksSize, 3: forksSize} {
+		root := manifest{epochs: []epoch{{}}, progress: &inbox.Progress{SkipEnd: 7}}
+		encoded := root.encode(testNetwork)
+		encoded = encoded[:len(encoded)-absentSize-checksumSize]
+		byteOrder.PutUint32(encoded[len(manifestMagic):], version)
+		decoded, err := decodeManifest(testNetwork, appendChecksum(encoded, 0, 0))
+		requireNoError(t, err)
+		requireEqual(t, "SkipEnd", decoded.progress.SkipEnd, 7)
+	}
 }
 
 func TestKeyFilesOfManyHoursTakeFewDescriptors(t *testing.T) {

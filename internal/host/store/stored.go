@@ -28,6 +28,14 @@ type storedProgress struct {
 	SkipEnd        chain.Position
 	Void           inbox.Void
 	EvictedKeys    chain.RangeSet
+	Forks          inbox.Forks
+}
+
+type storedForks struct {
+	Skipped       []inbox.SkippedHead
+	Resumptions   []chain.SignedHeader
+	Own, Loss     chain.Conflict
+	RecordedUntil clock.Network
 }
 
 type storedMigrated struct {
@@ -58,6 +66,11 @@ var (
 		End      chain.Position
 		Position inbox.Position
 	}(inbox.RetentionMark{})
+	_ = struct {
+		Head       chain.SignedHeader
+		LogEnd     inbox.Position
+		IsComplete bool
+	}(inbox.SkippedHead{})
 )
 
 // storedGap is an inbox.Gap in the manifest or in a record.
@@ -83,7 +96,10 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	output = appendValue(output, stored.SkipEnd)
 	void := storedVoid(stored.Void)
 	output = appendValue(appendValue(appendBranch(appendList(output, void.Unlisted), void.Own), void.CompleteEnd), void.LogEnd)
-	return appendList(appendValue(appendBranch(output, void.Loss), void.RecordedUntil), stored.EvictedKeys)
+	output = appendList(appendValue(appendBranch(output, void.Loss), void.RecordedUntil), stored.EvictedKeys)
+	forks := storedForks(stored.Forks)
+	output = appendList(appendList(output, forks.Skipped), forks.Resumptions)
+	return appendValue(appendValue(appendValue(output, forks.Own), forks.Loss), forks.RecordedUntil)
 }
 
 func appendBranch(output []byte, branch chain.Branch) []byte {
@@ -110,10 +126,16 @@ func decodeProgress(input *decoder, version uint32) *inbox.Progress {
 			decodeList[chain.Range](input), decodeBranch(input), decodeValue[chain.Position](input), decodeValue[inbox.Position](input),
 			decodeBranch(input), decodeValue[clock.Network](input),
 		}),
-		nil,
+		nil, inbox.Forks{},
 	})
 	if version >= 3 {
 		progress.EvictedKeys = decodeList[chain.Range](input)
+	}
+	if version >= 4 {
+		progress.Forks = inbox.Forks(storedForks{
+			decodeList[inbox.SkippedHead](input), decodeList[chain.SignedHeader](input),
+			decodeValue[chain.Conflict](input), decodeValue[chain.Conflict](input), decodeValue[clock.Network](input),
+		})
 	}
 	return progress
 }

@@ -203,7 +203,7 @@ func (checker *Checker) checkProgress(report *Report, index listingIndex) {
 	for peer, found := range skipped {
 		total.add(found.count, "%s", found.example)
 		for _, claim := range checker.recorders[peer].floorClaims {
-			if !checker.hasFloorReached(claim) && !checker.isGapOfLoss(claim) {
+			if !checker.hasFloorReached(claim) && !checker.isGapOfLoss(claim) && !checker.isGapOfFork(claim) {
 				premature.add(1, "peer %d at %.1f s", peer, claim.at.Seconds())
 			}
 		}
@@ -225,6 +225,15 @@ func (checker *Checker) isGapOfLoss(claim floorClaim) bool {
 	return claim.floor == 0 && slices.ContainsFunc(checker.chain.checkpoints, func(void signedCheckpoint) bool {
 		return void.ReplicatedTime == claim.floorTime && slices.ContainsFunc(checker.chain.epochs, func(signed signedEpoch) bool {
 			return signed.at <= claim.at && signed.ID() > void.Epoch && void.ReplicatedEnd > signed.GetValidEnd(void.Epoch)
+		})
+	})
+}
+
+// isGapOfFork reports whether claim is a time gap that ends at a checkpoint which another one of its epoch had contradicted by then.
+func (checker *Checker) isGapOfFork(claim floorClaim) bool {
+	return claim.floor == 0 && slices.ContainsFunc(checker.chain.checkpoints, func(abandoned signedCheckpoint) bool {
+		return abandoned.Time == claim.floorTime && slices.ContainsFunc(checker.chain.checkpoints, func(rival signedCheckpoint) bool {
+			return rival.at <= claim.at && rival.Contradicts(abandoned.Checkpoint)
 		})
 	})
 }

@@ -1,0 +1,47 @@
+package chain
+
+import "treecast/internal/format/keys"
+
+// Conflict is two headers of one epoch that no chain has both of. It proves that the directories have signed two branches.
+type Conflict struct {
+	// Abandoned is the head of the branch whose messages may be lost. Its Epoch is 0 only in the zero Conflict.
+	Abandoned, Rival SignedHeader
+}
+
+// Contradicts reports whether the checkpoints are of one epoch, and neither can be the other or one of its ancestors.
+func (checkpoint *Checkpoint) Contradicts(other *Checkpoint) bool {
+	hasOtherHistory := func(earlier, later *Checkpoint) bool {
+		return earlier.Listed.End == later.Listed.First && !later.ContinuesHistory(&earlier.Header)
+	}
+	return checkpoint.ContradictsOrder(other) || checkpoint.Epoch == other.Epoch && (hasOtherHistory(checkpoint, other) || hasOtherHistory(other, checkpoint))
+}
+
+// ContradictsOrder is Contradicts without the comparison of HistoryHash.
+func (checkpoint *Checkpoint) ContradictsOrder(other *Checkpoint) bool {
+	return checkpoint.Epoch == other.Epoch && !canPrecede(checkpoint, other) && !canPrecede(other, checkpoint)
+}
+
+// canPrecede reports whether earlier can be later or one of its ancestors. Across missing heights it has only the monotonic fields to compare.
+func canPrecede(earlier, later *Checkpoint) bool {
+	switch later.Height {
+	case earlier.Height:
+		return later.hash == earlier.hash
+	case earlier.Height + 1:
+		return later.Previous == earlier.hash
+	}
+	return earlier.Height < later.Height && earlier.Time <= later.Time && earlier.Listed.End <= later.Listed.First &&
+		earlier.ReplicatedHeight <= later.ReplicatedHeight
+}
+
+// VerifyConflict reports whether the directories of the epoch or of an earlier one have signed both headers, and these contradict
+// each other. Their keys retire as in SignEpoch, and that of a single directory at once, because it can sign any header alone.
+func (epoch *Epoch) VerifyConflict(network keys.NetworkID, conflict *Conflict) bool {
+	term, abandoned, rival := epoch.FindTerm(conflict.Abandoned.Epoch), conflict.Abandoned.ToCheckpoint(), conflict.Rival.ToCheckpoint()
+	return term.ID > 0 && (term.ID == epoch.ID() || len(term.Directories) > 1) && abandoned.Contradicts(rival) &&
+		epoch.verifyQuorum(network, abandoned) == nil && epoch.verifyQuorum(network, rival) == nil
+}
+
+// ContinuesHistory reports whether header follows the listings of previous, and no others.
+func (header *Header) ContinuesHistory(previous *Header) bool {
+	return header.Listed.First == previous.Listed.End && header.HistoryHash == previous.ExtendHistoryHash()
+}
