@@ -55,7 +55,7 @@ func (gossip *Gossip) handleStatus(now clock.Local, neighbor *link, status *wire
 }
 
 func (gossip *Gossip) hasOffersFor(a *announcer) bool {
-	return (a.lastSerial < gossip.Inbox.GetLastSerial() || len(a.repeats) > 0) && len(a.unsettled) < wire.OfferWindow
+	return !gossip.isRosterOutdated && (a.lastSerial < gossip.Inbox.GetLastSerial() || len(a.repeats) > 0) && len(a.unsettled) < wire.OfferWindow
 }
 
 // repeatOffers offers the stalled entries again while checkpoints arrive, because a neighbor whose buffer was full has
@@ -105,9 +105,11 @@ func (gossip *Gossip) announce(now clock.Local, neighbor *link) {
 		PushLimit:    gossip.getPushLimit(neighbor),
 		Epoch:        gossip.Inbox.Chain.Epoch().ID(),
 		Height:       gossip.Inbox.Chain.Head().Height,
-		Held:         gossip.Inbox.GetHeldRanges(),
 		HopSuccess:   gossip.environment.HopSuccess,
 		RosterSerial: gossip.Rosters.GetNewest().Serial,
+	}
+	if !gossip.isRosterOutdated {
+		a.lastStatus.Held = gossip.Inbox.GetHeldRanges()
 	}
 	gossip.getFrame(neighbor).Status = new(a.lastStatus)
 }

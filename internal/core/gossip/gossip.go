@@ -67,8 +67,12 @@ type Gossip struct {
 	dialer         dialer
 	directoryPeers []roster.Index
 	download       rosterDownload
-	heads          headState
-	intake         intake
+	// isRosterOutdated: a roster that the node lacks may revoke a neighbor, so it passes on no messages.
+	isRosterOutdated bool
+	// earlierSerial is that of the roster in force before the start, until the neighbors have shown that they lack it.
+	earlierSerial uint64
+	heads         headState
+	intake        intake
 	// inboundRefilledAt is when each member may open maxInboundBurstCount links again.
 	inboundRefilledAt recent.Map[roster.Index, clock.Local]
 
@@ -98,6 +102,7 @@ func New(config Config, now clock.Local) *Gossip {
 	return &Gossip{
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer: newDialer(config, now), wants: map[message.ShortID]*want{}, heads: headState{retryAt: clock.Never},
+		earlierSerial:     config.Inbox.Log.StoredProgress().RosterSerial,
 		inboundRefilledAt: recent.Map[roster.Index, clock.Local]{Capacity: inboundPeerCapacity},
 	}
 }
@@ -114,6 +119,7 @@ func (gossip *Gossip) NextTick() clock.Local {
 // Tick runs the periodic work that is due.
 func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 	gossip.environment = environment
+	gossip.checkRoster(now)
 	if now.Local >= gossip.nextSweepAt {
 		gossip.nextSweepAt = getNextMultiple(now.Local, gossip.startedAt, sweepInterval)
 		gossip.auditLinks(now.Local)
@@ -157,7 +163,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return
 	}
-	if neighbor.work.allowsPull() || len(frame.Requests) > 0 {
+	if gossip.checkRoster(now); neighbor.work.allowsPull() || len(frame.Requests) > 0 {
 		gossip.serve(now, neighbor, wire.MaxRequestCount)
 	}
 	if neighbor.work.allowsPull() {

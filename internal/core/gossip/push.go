@@ -62,7 +62,7 @@ func (gossip *Gossip) getPushLimit(neighbor *link) uint64 {
 // pushCopies divides copyCount copies of body among at most maxLinkCount random links, none of them
 // to source, and returns the number of those links. A directory's uplink is kept for the chain.
 func (gossip *Gossip) pushCopies(now clock.Instant, body *message.Message, copyCount, maxLinkCount int, source *link) int {
-	if maxLinkCount = min(maxLinkCount, copyCount); maxLinkCount <= 0 || gossip.isDirectory() || gossip.Rosters.IsConflictingInForce(now.Network) {
+	if maxLinkCount = min(maxLinkCount, copyCount); maxLinkCount <= 0 || gossip.isDirectory() || gossip.isRosterOutdated {
 		return 0
 	}
 	var targets []*link

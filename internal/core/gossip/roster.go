@@ -69,6 +69,18 @@ func (d *rosterDownload) isSlow(now clock.Local) bool {
 	return now.Sub(d.startedAt) > (rosterChunkTimeout+time.Duration(d.chunkCount)*slowChunkDuration)<<(d.slowCount/slowSourceCount)
 }
 
+// checkRoster updates isRosterOutdated. A neighbor offers its newer roster before any message, so only those from before the start can precede that offer.
+func (gossip *Gossip) checkRoster(now clock.Instant) {
+	if gossip.earlierSerial > 0 && gossip.hasQuorumForOwnRoster() {
+		gossip.earlierSerial = 0
+	}
+	wasOutdated := gossip.isRosterOutdated
+	gossip.isRosterOutdated = gossip.Rosters.GetNewest().Serial < gossip.earlierSerial || gossip.Rosters.IsOutdated(now.Network)
+	if wasOutdated && !gossip.isRosterOutdated {
+		gossip.markActive(now.Local)
+	}
+}
+
 // SetRoster changes the roster from which neighbors are sampled.
 func (gossip *Gossip) SetRoster(members *roster.Roster) {
 	gossip.Roster, gossip.dialer.target = members, getOutboundTarget(members, gossip.Self)

@@ -116,3 +116,40 @@ func TestRestartedNodeServesNoMessageWhileAConflictingRosterIsInForce(t *testing
 		t.Error("peer 1 got the message before a quorum had offered the roster again")
 	}
 }
+
+func TestNodeServesNoMessageWhileItLacksTheRosterInForce(t *testing.T) {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	target, next := n.peers[0], rostertest.SignUpdate(t, other.Operator, other.Roster, nil)
+	n.now.Network = max(n.now.Network, next.GetActivation())
+	n.run(2 * redialDelay)
+	n.setRosterOffers(target, next.Certificate())
+	released := n.signChain(1)
+	n.release(target, released...)
+	n.run(time.Second)
+	n.assertLogs(n.peers[1:])
+	n.setRosterOffers(target, nil)
+	n.assertLogs(n.peers, released...)
+}
+
+// The relay has used a roster that it could not store. After its restart, it first reaches only a desk which that roster revokes.
+func TestRestartedNodeServesNoMessageBeforeItHasItsEarlierRoster(t *testing.T) {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	relay, revoked := n.peers[0], n.peers[1]
+	n.cutOff(revoked)
+	relay.Inbox.SetRoster(rostertest.SignUpdate(t, other.Operator, other.Roster, nil))
+	released := n.signChain(1)
+	n.release(relay, released...)
+	n.run(10 * time.Second)
+	relay.tcpSide, revoked.tcpSide = 1, 1
+	for range 2 {
+		n.start(relay.Self)
+		n.start(revoked.Self)
+		n.run(20 * time.Second)
+		n.assertLogs(n.peers[1:2])
+	}
+	relay.tcpSide = 0 // No other node has that roster.
+	n.run(10 * time.Second)
+	if relay.isRosterOutdated {
+		t.Error("the relay serves nothing, although a quorum of its neighbors has its roster")
+	}
+}

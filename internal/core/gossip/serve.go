@@ -103,8 +103,8 @@ func (gossip *Gossip) awaitUplink(now clock.Local) bool {
 // wait for the uplink's budget; those for offers do so only while cells are due, or at a directory.
 func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int {
 	s, count := &neighbor.server, 0
-	if len(s.requests) == 0 || gossip.Rosters.IsConflictingInForce(now.Network) {
-		return 0 // That roster may revoke neighbor, and this node cannot download it.
+	if len(s.requests) == 0 || gossip.isRosterOutdated {
+		return 0
 	}
 	for ; count < min(len(s.requests), maxCount); count++ {
 		next := s.requests[count]

@@ -63,7 +63,8 @@ func (inbox *Inbox) finishBranchChange() bool {
 	}
 	inbox.withdrawCompleteness(change.fork.Time)
 	inbox.change, inbox.newMatches = branchChange{}, matchSet{}
-	inbox.replication, inbox.history.end = replication{logEnd: inbox.Log.End()}, change.base.Listed.End
+	inbox.replication = replication{logEnd: inbox.Log.End()}
+	inbox.restartHistory(change.base.Listed.End)
 	if inbox.reopenPositions(chain.Range{First: change.fork.End, End: chain.MaxPosition}); change.head != nil {
 		_ = inbox.HandleCheckpoint(inbox.now, change.head) // It has been verified.
 	}

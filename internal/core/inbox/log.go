@@ -74,6 +74,10 @@ type Progress struct {
 	// EvictedKeys has the log positions of the early keys for which EarlyKeys had no room.
 	EvictedKeys chain.RangeSet
 	Forks       Forks
+	// CatchUps are in ascending order of both fields.
+	CatchUps []CatchUp
+	// RosterSerial is the highest that has been in force at the node. That roster may not have been stored.
+	RosterSerial uint64
 }
 
 // MaxEarlyKeyCount bounds Progress.EarlyKeys.

@@ -35,7 +35,10 @@ func (inbox *Inbox) restoreProgress(stored *Progress) {
 	logEnd := inbox.Log.End()
 	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}
 	inbox.persistence.isHeadStale = stored.Epoch != nil && inbox.Chain.GetStoredEnd() > inbox.Chain.Head().Listed.End
-	inbox.history = historyOrder{end: inbox.Chain.Head().Listed.End, catchUpStart: logEnd, liveLogEnd: logEnd}
+	if inbox.history = (historyOrder{catchUps: slices.Clone(stored.CatchUps), liveLogEnd: logEnd}); len(stored.CatchUps) > 0 {
+		inbox.history.end = stored.CatchUps[len(stored.CatchUps)-1].End
+	}
+	inbox.restoreHistory()
 	inbox.replication.logEnd = logEnd
 }
 
@@ -76,7 +79,7 @@ func (inbox *Inbox) restoreHead() bool {
 		if result, _ := inbox.Chain.AddCheckpoint(clock.Instant{}, checkpoint); result == follower.ResultHead { // An invalid one changes nothing.
 			inbox.recordSkip(previous)
 		}
-		inbox.history.end = inbox.Chain.Head().Listed.End
+		inbox.restoreHistory()
 	}
 	inbox.persistence.isHeadStale = err != nil
 	return err == nil
@@ -127,6 +130,7 @@ func (inbox *Inbox) saveProgress(isUrgent bool) {
 		Done: slices.Clone(inbox.done), Gaps: slices.Clone(inbox.gaps), CompleteUntil: inbox.completeUntil, BarHour: inbox.barHour,
 		OpenGaps: slices.Clone(inbox.openGaps), EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention),
 		Migrated: inbox.migrated.clone(), MayHaveSkips: inbox.skips.mayHaveSkips, SkipEnd: inbox.skips.end, Void: inbox.void.clone(),
-		EvictedKeys: slices.Clone(inbox.earlyKeys.evicted), Forks: inbox.forks.clone(),
+		EvictedKeys: slices.Clone(inbox.earlyKeys.evicted), Forks: inbox.forks.clone(), CatchUps: slices.Clone(inbox.history.catchUps),
+		RosterSerial: max(inbox.Roster.Serial, inbox.Log.StoredProgress().RosterSerial),
 	}, isUrgent)
 }

@@ -153,13 +153,13 @@ func (history *History) SetKeyRefusal(serial uint64) { history.keyRefusalSerial 
 
 // IsStale reports whether the rest of the network uses another roster at now.
 func (history *History) IsStale(now clock.Network) bool {
-	return now < history.current.GetActivation() || history.missing != nil && !history.isMissingUnused && now >= history.missing.GetActivation() ||
-		history.IsConflictingInForce(now)
+	return now < history.current.GetActivation() || history.IsOutdated(now)
 }
 
-// IsConflictingInForce reports whether the roster of SetConflicting has taken effect at now.
-func (history *History) IsConflictingInForce(now clock.Network) bool {
-	return history.conflicting != nil && now >= history.conflicting.GetActivation()
+// IsOutdated reports whether a newer roster that this member lacks, or that of SetConflicting, has taken effect at now.
+func (history *History) IsOutdated(now clock.Network) bool {
+	return history.missing != nil && !history.isMissingUnused && now >= history.missing.GetActivation() ||
+		history.conflicting != nil && now >= history.conflicting.GetActivation()
 }
 
 // IsPreviousInForce reports whether the rest of the network uses the previous roster at now,

@@ -29,6 +29,7 @@ func newFullProgress() *inbox.Progress {
 			Skipped: []inbox.SkippedHead{{LogEnd: 23, IsComplete: true}}, Resumptions: []chain.SignedHeader{{SignatureCount: 24}},
 			Own: chain.Conflict{Rival: chain.SignedHeader{SignatureCount: 25}}, Loss: chain.Conflict{Abandoned: chain.SignedHeader{SignatureCount: 26}}, RecordedUntil: 27,
 		},
+		CatchUps: []inbox.CatchUp{{End: 28, LogStart: 29}}, RosterSerial: 30,
 	}
 }
 

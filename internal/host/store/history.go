@@ -25,7 +25,7 @@ type historyRange struct{ CatchUpStart, First, End inbox.Position }
 type historyTable struct {
 	marks        recent.Map[message.Fingerprint, struct{}]
 	catchUpStart inbox.Position
-	// ranges are in ascending order, and their catch-ups do not overlap.
+	// ranges are in ascending order of First.
 	ranges []historyRange
 	// savedEnd is the end of the file's last range. It belongs to the maintenance goroutine.
 	savedEnd inbox.Position
@@ -48,20 +48,10 @@ func (log *diskLog) recordHistoryLocked(entry logEntry) {
 	for len(table.ranges) > 0 && table.ranges[0].End <= log.root.Start {
 		table.ranges = table.ranges[1:]
 	}
-	added := historyRange{table.catchUpStart, position, position + 1}
-	if count := len(table.ranges); count > 0 && added.CatchUpStart < table.ranges[count-1].End {
-		switch last := &table.ranges[count-1]; {
-		case added.CatchUpStart > last.CatchUpStart: // An outage has interrupted the last catch-up.
-			added.CatchUpStart = last.End
-		case last.End == position:
-			last.End++
-			return
-		default:
-			added.CatchUpStart = last.CatchUpStart
-		}
-	}
-	if len(table.ranges) < maxHistoryRangeCount {
-		table.ranges = append(table.ranges, added)
+	if count := len(table.ranges); count > 0 && table.ranges[count-1].CatchUpStart == table.catchUpStart && table.ranges[count-1].End == position {
+		table.ranges[count-1].End++
+	} else if count < maxHistoryRangeCount {
+		table.ranges = append(table.ranges, historyRange{table.catchUpStart, position, position + 1})
 	}
 }
 

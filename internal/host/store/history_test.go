@@ -1,29 +1,52 @@
 package store
 
 import (
-	"fmt"
+	"strings"
 	"testing"
+	"time"
 
-	"treecast/internal/testutil/knownbug"
+	"treecast/internal/format/message"
 )
 
-func TestRestartKeepsTheHistoryBelowTheNewestTip(t *testing.T) {
-	options := Options{files: newMemoryFileSystem()}
-	store := openStore(t, testDirectory, options)
-	appendHistory := func(serial int) {
-		older := newMessage(serial, 1, 300)
-		store.log.MarkHistory(older.Fingerprint(), store.log.End()) // A core begins a catch-up at the end of its log at each start.
-		store.log.AppendMessage(older, 1)
+// listPayloadsByAge returns the payloads of a reordered search, newest first.
+func (d *desk) listPayloadsByAge(t *testing.T) string {
+	var payloads []string
+	_, _, err := d.SearchEntries(t.Context(), Search{
+		ReorderUntil: d.EndCursor(), MaxEntryCount: 10, MayMatch: func(message.Tag, []byte) bool { return true },
+		Visit: func(entry Entry) bool {
+			payloads = append(payloads, string(entry.Message.Payload()))
+			return true
+		},
+	})
+	requireNoError(t, err)
+	return strings.Join(payloads, " ")
+}
+
+func TestInterruptedCatchUpKeepsItsHistoryBelowTheNewestTip(t *testing.T) {
+	for _, interruption := range []string{"outage", "stop", "crash"} {
+		runDesk(t, func(t *testing.T, d *desk) {
+			d.listMessages(signChannel("before")...)
+			d.listMessages()
+			d.runFor(35 * time.Second)
+			missed, later := signChannel("missed1", "missed2"), signChannel("later")
+			missedCheckpoint := d.signCheckpoint(nil, missed...)
+			d.listMessages(signChannel("live")...)
+			d.applyCheckpoint(missedCheckpoint, missed[0])
+			if interruption == "stop" {
+				d.inbox.StoreProgress()
+				d.runFor(time.Second)
+			}
+			if interruption != "outage" {
+				killStore(t, d.Store, d.files)
+				d.reopenStore()
+				d.startInbox()
+			}
+			laterCheckpoint := d.signCheckpoint(nil, later...)
+			d.listMessages()
+			d.applyCheckpoint(laterCheckpoint, later...)
+			d.applyCheckpoint(missedCheckpoint, missed[1])
+			d.runFor(5 * time.Second)
+			requireEqual(t, "the order after the "+interruption, d.listPayloadsByAge(t), "later live missed2 missed1 before")
+		})
 	}
-	appendHistory(0)
-	store.log.AppendMessage(newMessage(1, 1, 300), 1) // live
-	requireNoError(t, store.Close())
-	store = openStore(t, testDirectory, options)
-	defer func() { _ = store.Close() }()
-	appendHistory(2)
-	var violation error
-	if ordered := orderByAge(store.log.listHistory(3), 3); ordered[len(ordered)-1] != (positionRange{1, 2}) {
-		violation = fmt.Errorf("the positions are listed as %v, oldest first; expected position 1 last", ordered)
-	}
-	knownbug.ExpectFailure(t, "restart-buries-newest-tip", violation)
 }

@@ -205,16 +205,7 @@ func TestNewestMessageIsFoundFirstWhicheverWayTheHistoryArrives(t *testing.T) {
 			d.listMessages(newest...)
 			d.applyCheckpoint(missedCheckpoint, missed...)
 			d.requireEntries("", "before newest missed1 missed2")
-			var payloads []string
-			_, _, err := d.SearchEntries(t.Context(), Search{
-				ReorderUntil: d.EndCursor(), MaxEntryCount: 10, MayMatch: func(message.Tag, []byte) bool { return true },
-				Visit: func(entry Entry) bool {
-					payloads = append(payloads, string(entry.Message.Payload()))
-					return true
-				},
-			})
-			requireNoError(t, err)
-			requireEqual(t, "order", strings.Join(payloads, " "), "newest missed2 missed1 before")
+			requireEqual(t, "order", d.listPayloadsByAge(t), "newest missed2 missed1 before")
 		})
 	}
 }

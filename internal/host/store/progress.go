@@ -131,7 +131,7 @@ func estimateProgressSize(progress *inbox.Progress) int {
 	size := binary.Size(progress.Done) + binary.Size(progress.Gaps) + binary.Size(progress.EarlyKeys) +
 		binary.Size(progress.RetentionMarks) + binary.Size(progress.OpenGaps) + binary.Size(progress.Migrated.ChannelGaps) + binary.Size(progress.Migrated.Offered)
 	size += binary.Size(progress.EvictedKeys) + binary.Size(progress.Void.Unlisted) + len(progress.Epoch.Bytes()) + len(progress.Void.Own.Epoch.Bytes()) + len(progress.Void.Loss.Epoch.Bytes())
-	size += binary.Size(progress.Forks.Skipped) + binary.Size(progress.Forks.Resumptions)
+	size += binary.Size(progress.Forks.Skipped) + binary.Size(progress.Forks.Resumptions) + binary.Size(progress.CatchUps)
 	if progress.Head != nil {
 		size += len(progress.Head.Bytes())
 	}

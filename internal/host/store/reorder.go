@@ -1,25 +1,24 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"treecast/internal/core/inbox"
 )
 
-// orderByAge divides the positions before end into ranges, oldest first: the history of each catch-up precedes its other entries.
-func orderByAge(history []historyRange, end inbox.Position) []positionRange {
-	var ordered, live []positionRange
+// orderByAge divides the positions before end into ranges, oldest first: history precedes the live entries from its CatchUpStart on.
+func orderByAge(history []historyRange, end inbox.Position) (ordered []positionRange) {
+	pending := slices.SortedStableFunc(slices.Values(history), func(a, b historyRange) int { return cmp.Compare(a.CatchUpStart, b.CatchUpStart) })
 	var position inbox.Position
-	for _, fetched := range history {
-		if fetched.CatchUpStart >= position {
-			ordered = append(append(ordered, live...), positionRange{position, fetched.CatchUpStart})
-			live, position = nil, fetched.CatchUpStart
+	for _, next := range append(slices.Clip(history), historyRange{First: end}) {
+		for ; len(pending) > 0 && pending[0].CatchUpStart <= next.First; pending = pending[1:] {
+			start := max(position, pending[0].CatchUpStart)
+			ordered, position = append(ordered, positionRange{position, start}, positionRange{pending[0].First, pending[0].End}), start
 		}
-		live = append(live, positionRange{position, fetched.First})
-		ordered, position = append(ordered, positionRange{fetched.First, fetched.End}), fetched.End
+		ordered, position = append(ordered, positionRange{position, next.First}), next.End
 	}
-	ordered = append(append(ordered, live...), positionRange{position, end})
 	return slices.DeleteFunc(ordered, func(span positionRange) bool { return span.First == span.End })
 }
 

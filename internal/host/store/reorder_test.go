@@ -85,7 +85,7 @@ func TestOutageDuringACatchUpStartsAnother(t *testing.T) {
 		store.log.MarkHistory(appended.Fingerprint(), catchUpStart)
 		store.log.AppendMessage(appended, 1)
 	}
-	if ranges, expected := store.log.listHistory(5), []historyRange{{0, 1, 3}, {3, 3, 5}}; !slices.Equal(ranges, expected) {
-		t.Errorf("the ranges are %v; expected %v", ranges, expected)
+	if ordered, expected := orderByAge(store.log.listHistory(5), 5), []positionRange{{1, 3}, {0, 1}, {3, 5}}; !slices.Equal(ordered, expected) {
+		t.Errorf("the positions are listed as %v, oldest first; expected %v", ordered, expected)
 	}
 }

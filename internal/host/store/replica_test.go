@@ -1,8 +1,8 @@
 package store
 
 import (
-	"encoding/binary"
 	"context"
+	"encoding/binary"
 	"os"
 	"slices"
 	"testing"
@@ -68,8 +68,8 @@ func TestEvictedKeysOutlastARestart(t *testing.T) {
 }
 
 func TestManifestsOfVersions2And3AreRead(t *testing.T) {
-	forksSize := 2*listCountSize + 2*binary.Size(chain.Conflict{}) + 8
-	for version, absentSize := range map[uint32]int{2: listCountSize + forksSize, 3: forksSize} {
+	addedSize := 3*listCountSize + 2*binary.Size(chain.Conflict{}) + 2*8
+	for version, absentSize := range map[uint32]int{2: listCountSize + addedSize, 3: addedSize} {
 		root := manifest{epochs: []epoch{{}}, progress: &inbox.Progress{SkipEnd: 7}}
 		encoded := root.encode(testNetwork)
 		encoded = encoded[:len(encoded)-absentSize-checksumSize]

@@ -29,6 +29,8 @@ type storedProgress struct {
 	Void           inbox.Void
 	EvictedKeys    chain.RangeSet
 	Forks          inbox.Forks
+	CatchUps       []inbox.CatchUp
+	RosterSerial   uint64
 }
 
 type storedForks struct {
@@ -71,6 +73,10 @@ var (
 		LogEnd     inbox.Position
 		IsComplete bool
 	}(inbox.SkippedHead{})
+	_ = struct {
+		End      chain.Position
+		LogStart inbox.Position
+	}(inbox.CatchUp{})
 )
 
 // storedGap is an inbox.Gap in the manifest or in a record.
@@ -99,7 +105,8 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	output = appendList(appendValue(appendBranch(output, void.Loss), void.RecordedUntil), stored.EvictedKeys)
 	forks := storedForks(stored.Forks)
 	output = appendList(appendList(output, forks.Skipped), forks.Resumptions)
-	return appendValue(appendValue(appendValue(output, forks.Own), forks.Loss), forks.RecordedUntil)
+	output = appendValue(appendValue(appendValue(output, forks.Own), forks.Loss), forks.RecordedUntil)
+	return appendValue(appendList(output, stored.CatchUps), stored.RosterSerial)
 }
 
 func appendBranch(output []byte, branch chain.Branch) []byte {
@@ -126,7 +133,7 @@ func decodeProgress(input *decoder, version uint32) *inbox.Progress {
 			decodeList[chain.Range](input), decodeBranch(input), decodeValue[chain.Position](input), decodeValue[inbox.Position](input),
 			decodeBranch(input), decodeValue[clock.Network](input),
 		}),
-		nil, inbox.Forks{},
+		nil, inbox.Forks{}, nil, 0,
 	})
 	if version >= 3 {
 		progress.EvictedKeys = decodeList[chain.Range](input)
@@ -136,6 +143,7 @@ func decodeProgress(input *decoder, version uint32) *inbox.Progress {
 			decodeList[inbox.SkippedHead](input), decodeList[chain.SignedHeader](input),
 			decodeValue[chain.Conflict](input), decodeValue[chain.Conflict](input), decodeValue[clock.Network](input),
 		})
+		progress.CatchUps, progress.RosterSerial = decodeList[inbox.CatchUp](input), decodeValue[uint64](input)
 	}
 	return progress
 }
