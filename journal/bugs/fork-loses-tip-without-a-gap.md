@@ -1,19 +1,29 @@
-# Open: A fork within one epoch can lose a tip without a gap
+# A fork within one epoch lost a tip without a gap
 
 **Found by** a review of the tests of the chain's branches.
 
-**Symptom.** Two directories are corrupt or rolled back at once, and sign a second branch. If the holders of an accepted tip of the first return after its hour has closed, the other nodes get neither the tip nor a gap.
+**Symptom.** Two directories are corrupt or rolled back at once, and sign a second branch. If the holders of an accepted tip of the first returned after its hour had closed, or after the floor had passed the fork, the other nodes got neither the tip nor a gap.
 
-**Cause.** A report of a loss is a signed header that a later *epoch* voids. Within one epoch, a node cannot tell a header of an abandoned branch from an old one of its own, because it has dropped the checkpoints below the floor.
+**Cause.** A report of a loss was a signed header that a later *epoch* voids. Within one epoch, a header of an abandoned branch looks like an old one of the present branch.
 
-**Options.** None is built yet.
+**Fix.** The proof is a pair of signed headers of one epoch that contradict each other (`chain.Conflict`), which every node can verify alone and nobody can forge without a quorum's keys.
+
+- A node keeps the head after which it has skipped heights, and compares it with the checkpoints that it takes next. It reports the pair if a tip of its branch leaves the pool unlisted, lies below its floor, or was never fetched.
+- If the floor has passed that head, the node shows it to its neighbors. Each keeps the last 64 heads that followed a stall of the chain. Most relays confirm only one branch at a time, so the prevailing one has stalled while the other accepted tips, and its next head is later than the holder's but no higher.
+  The holder then also offers its tips again, which saves them while their hour is open.
 
 | Option | Verdict |
 |---|---|
 | Take any header of the present epoch as a report | Every member has such headers, and could cause gaps at will |
-| Gossip two headers that conflict | A holder that returns late has no header of the other branch at its own height |
-| The directories compare the header's `IndexHash` with their index, and a quorum signs the loss | Sound, and needs no further storage. It needs a way from any member to the directories, and a new kind of report on the wire |
+| The directories compare the header with their index, and sign the loss | It needs a way from any member to the directories, and a header that nodes of the earlier release cannot parse |
+| Let the follower take a different `HistoryHash` at one position for a conflict too | Built. A node then waited for a later confirmation where the check of the ancestors had sufficed, and `TestPositionsOfAnAbandonedBranchAreUndone` failed |
 
-The loss itself cannot be prevented: two quorums of four share only two directories.
+**Tests.** `TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap`, `TestPeerThatIsAwayDuringTheReportOfAForkGetsOneGap`, `TestOnlyTwoSignedHeadersOfDifferentBranchesCauseAGap`.
 
-Expected failure: `TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap`.
+**Cost.** Version 4 of the manifest, which grows by 2.5 KB and by 0.6 KB per stall, up to 64. An extension field of the frame. The gap has no start, and the holders record it too. After a real fork, any member with a header of each branch can cause that gap, even if no tip was lost.
+
+**What no node can learn.** The loss itself cannot be prevented, because two quorums of four share only two directories. These cases also leave no gap:
+
+- Every machine that knew of the tip is rolled back. All disks then equal those of a run in which the network was only down, and the tip was never sent. A gap in one run is a gap after every outage.
+- The only directory has been replaced before a holder returns. Its key can sign any two headers, so it could otherwise forge gaps for ever.
+- The holder returns below the floor, and no stall contradicts its head: 64 later stalls have displaced that one, or the prevailing branch was already higher, as two corrupt directories can arrange.

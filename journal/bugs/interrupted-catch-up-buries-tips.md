@@ -14,4 +14,4 @@ that had arrived live since. The script looked only for its old symptom and pass
 
 **Test.** `TestOutageDuringACatchUpStartsAnother`, and `TestNewestTipIsListedFirst/SuspensionDuringACatchUp`.
 
-**Cost.** The rest of the first history is then listed above the live tips from before the outage, in the order of delivery.
+**Cost.** The rest of the first history was then listed above the live tips from before the outage, until [a later fix](restart-buries-newest-tip.md).

@@ -1,12 +1,14 @@
-# Open: after a restart during a catch-up, the inbox lists the newest tip below older ones
+# After a restart during a catch-up, the inbox listed the newest tip below older ones
 
-**Found.** By the developers, as a limit of [the inbox's order](catch-up-buries-newest-tip.md). The log and its cursors are correct.
+**Found.** By the developers, as a limit of [the inbox's order](catch-up-buries-newest-tip.md). The log and its cursors were correct.
 
-**Cause.** A restart or an outage starts another catch-up, which puts the rest of the first history above the tips that had arrived live.
+**Cause.** A node knew one catch-up. A restart or an outage started another, which put the rest of the first history above the tips that had arrived live.
 
-**Wrong guess.** That a crash loses the marks of 30 s. In a test, the store had written them within a second of their entries.
+**Wrong guesses.** That a crash loses the marks of 30 s: the store writes them within a second of their entries. And that a fix needs a time with each entry: the position in the chain already says which absence a tip belongs to.
 
-**Not fixed.** The rest could join the last stored catch-up, but that may be days old if the interrupted one had logged no history yet, which would bury the rest instead. A fix needs the time
-of its checkpoint with each entry of the history, and so a new format.
+**Fix.** The node keeps each unfinished catch-up, as its end in the chain and its start in the log, and stores them with its progress. The store sorts the history by that start, so catch-ups may interleave.
+After a crash, a catch-up that the stored progress lacks starts at that progress.
 
-**Test.** `TestRestartKeepsTheHistoryBelowTheNewestTip`, which is expected to fail. It imitates the core's calls of the store.
+**Test.** `TestInterruptedCatchUpKeepsItsHistoryBelowTheNewestTip`, with the real inbox on the real store, for an outage, a stop and a crash.
+
+**Cost.** 16 bytes of the manifest per catch-up, for up to 64.

@@ -1,11 +1,21 @@
-# Open: a revoked desk can read through a relay that restarts with a full disk
+# A revoked desk could read through a relay with a full disk
 
 Found by an independent test of the operator's tools.
 
 A node wrote a downloaded roster to its disk before it applied it. A relay with a full disk therefore kept the old one, and served the revoked desk.
-
 Rosters are now assembled and applied in memory. Another goroutine stores them and repeats a failed write every second, so a disk that hangs delays nothing either.
-A relay that restarts before the write has succeeded uses the old roster until it has downloaded the new one again.
-A possible fix, not built: after a start, a relay serves no desk until its neighbors have named their rosters.
 
-Test: `TestRosterIsAppliedWhileItCannotBeStored`. `TestRestartKeepsARosterThatCouldNotBeStored` is expected to fail.
+A relay that restarted before the write had succeeded still served that desk until it had downloaded the roster again. So did every relay that had been down during the revocation.
+
+**Invariant.** A node passes on no tip that it can have received under a newer roster than its own.
+
+**Fix.** A neighbor offers its newer roster before any tip. From then until the download ends, the node offers, pushes and serves no tips, if that roster is in force. For the tips from before a start,
+the progress holds the highest serial that has been in force. The node waits for that roster, or until a quorum of its outbound neighbors has no newer one than its own.
+
+**Rejected.** Serving nobody after a start until a quorum has named its rosters: after a power failure, a minority of the relays could then not give absent desks their history.
+
+**Limit.** The progress is stored at the roster's activation. If that write fails too while the log's appends succeed, a restarted relay serves those appended tips until its first link to a node with the roster.
+
+**Tests.** `TestRosterIsAppliedWhileItCannotBeStored`, `TestNodeServesNoMessageWhileItLacksTheRosterInForce` and `TestRestartedNodeServesNoMessageBeforeItHasItsEarlierRoster`.
+
+**Cost.** 8 bytes of the manifest. A relay with an outdated roster counts as one that withholds, which includes one that warns `upgrade_required`.
