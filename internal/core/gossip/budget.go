@@ -35,12 +35,14 @@ func (gossip *Gossip) chargeFrame(neighbor *link, frame *wire.Frame) {
 }
 
 // declineOffer reports whether an unlisted message is left to its listing, which has its size for the download budget, and its predecessor.
-func (gossip *Gossip) declineOffer(neighbor *link, offered wire.Offer) bool {
+func (gossip *Gossip) declineOffer(now clock.Local, neighbor *link, offered wire.Offer) bool {
 	budget := &gossip.Inbox.Budget
 	if (!budget.IsLimited() || budget.AllowsUnlisted(gossip.countRequests())) && (!gossip.Inbox.DiscardsNewSuccessors() || gossip.isDirectory()) {
 		return false
 	}
-	gossip.Inbox.DeclineOffer(offered.Key(), offered.HasToken, neighbor.holderBit, gossip.dialer.getQuorum())
+	if neighbor.isRegular() {
+		gossip.Inbox.DeclineOffer(now, offered.Key(), offered.HasToken, neighbor.holderBit, gossip.dialer.getQuorum())
+	}
 	return true
 }
 

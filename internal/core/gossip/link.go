@@ -74,7 +74,9 @@ func (gossip *Gossip) HandleLinkUp(now clock.Local, id wire.LinkID, peer roster.
 		gossip.Output.Closes = append(gossip.Output.Closes, id)
 		return
 	}
-	gossip.links = append(gossip.links, added)
+	if gossip.links = append(gossip.links, added); added.isRegular() {
+		gossip.Inbox.AddHolder(now, added.holderBit, gossip.dialer.target)
+	}
 	gossip.Inbox.Budget.ChargeBytes(inbox.TrafficFixed, handshakeSize)
 	gossip.Counters.Increment(counter.LinkOpened)
 	gossip.getFrame(added).Hello = &wire.Hello{Salt: gossip.Inbox.Log.Salt()}
@@ -146,6 +148,7 @@ func (gossip *Gossip) closeLink(neighbor *link, reason counter.Event) {
 func (gossip *Gossip) removeLink(neighbor *link) {
 	gossip.links = slices.DeleteFunc(gossip.links, func(other *link) bool { return other == neighbor })
 	neighbor.pending = nil
+	gossip.Inbox.RemoveHolder(neighbor.holderBit)
 	for _, sent := range neighbor.puller.requests {
 		sent.want.recordFailure(gossip.nextSweepAt.Add(-sweepInterval), neighbor) // it may dial again at once
 		sent.want.holderBits &^= neighbor.holderBit

@@ -41,7 +41,7 @@ func (gossip *Gossip) handleOffers(now clock.Local, neighbor *link, offers []wir
 	}
 	for _, received := range offers {
 		need := gossip.Inbox.RateOffer(received.Key(), received.HasToken)
-		if need == inbox.NeedListed || need == inbox.NeedUnlisted && (!gossip.declineOffer(neighbor, received) || gossip.deferOffer(now, neighbor, received, r.receivedCount)) {
+		if need == inbox.NeedListed || need == inbox.NeedUnlisted && (!gossip.declineOffer(now, neighbor, received) || gossip.deferOffer(now, neighbor, received, r.receivedCount)) {
 			wanted := gossip.getWant(now, received.Short)
 			wanted.referenceCount++
 			wanted.holderBits |= neighbor.holderBit
@@ -80,7 +80,7 @@ func (gossip *Gossip) pullOffer(now clock.Local, neighbor *link, queued *offer, 
 	if now != queued.receivedAt {
 		need = gossip.Inbox.RateOffer(queued.Key(), queued.HasToken)
 	}
-	if need == inbox.NeedUnlisted && gossip.declineOffer(neighbor, queued.Offer) {
+	if need == inbox.NeedUnlisted && gossip.declineOffer(now, neighbor, queued.Offer) {
 		if gossip.deferOffer(now, neighbor, queued.Offer, queued.number) {
 			return false
 		}

@@ -3,6 +3,7 @@ package inbox
 import (
 	"maps"
 	"math/bits"
+	"time"
 
 	"treecast/internal/core/follower"
 	"treecast/internal/core/recent"
@@ -14,11 +15,18 @@ import (
 // tallyCapacity exceeds the messages that arrive between the first and the last neighbor's offer of one.
 const tallyCapacity = 1 << 14
 
+// poolOfferTimeout is the time in which a new link offers its neighbor's pool.
+const poolOfferTimeout = time.Minute
+
 // declinedOffers stands for the part of the pool that the Budget has kept the node from fetching. It
 // lets the outbox decide at the same moment, and with the same result, as at any other desk.
 type declinedOffers struct {
-	// holderBits has the outbound links that have offered each message.
-	holderBits recent.Map[message.ShortID, uint64]
+	// linkedAt has the start of the latest link with each holder bit, unless that is closed.
+	linkedAt map[uint64]clock.Local
+	// maxDenialCount links can lack a message that a quorum has.
+	maxDenialCount int
+	// holders has the outbound links that have offered each message.
+	holders recent.Map[message.ShortID, holderSet]
 	// spread has the messages that most of them have offered, so a minority can neither add nor evict one.
 	spread recent.Map[message.ShortID, spreadOffer]
 	// tokenKeyCount counts the changes of the token key.
@@ -27,7 +35,14 @@ type declinedOffers struct {
 	discardedAt map[message.ShortID]clock.Local
 }
 
+// holderSet has the holder bits of links that were open at updatedAt.
+type holderSet struct {
+	bits      uint64
+	updatedAt clock.Local
+}
+
 type spreadOffer struct {
+	holders holderSet
 	// The pool would keep the message while pool.headCount is below endHeadCount.
 	endHeadCount  uint32
 	hour          message.Hour
@@ -37,25 +52,60 @@ type spreadOffer struct {
 }
 
 func newDeclinedOffers() (declined declinedOffers) {
-	declined.holderBits.Capacity, declined.spread.Capacity = tallyCapacity, maxPooledCount/2
-	declined.discardedAt = map[message.ShortID]clock.Local{}
+	declined.holders.Capacity, declined.spread.Capacity = tallyCapacity, maxPooledCount/2
+	declined.discardedAt, declined.linkedAt = map[message.ShortID]clock.Local{}, map[uint64]clock.Local{}
 	return declined
 }
 
-// DeclineOffer records an offer with NeedUnlisted from the link with holderBit. quorum is a majority of the outbound links.
-func (inbox *Inbox) DeclineOffer(key message.Key, hasToken bool, holderBit uint64, quorum int) {
-	holderBits, _ := inbox.declined.holderBits.Get(key.Short)
-	if holderBits |= holderBit; bits.OnesCount64(holderBits) >= quorum {
-		offer := spreadOffer{inbox.pool.headCount + maxPooledHeadCount, key.Hour, inbox.declined.tokenKeyCount, hasToken, inbox.now.Local}
-		if earlier, _ := inbox.declined.spread.Get(key.Short); inbox.isDeclinedSpread(key.Short) {
-			offer.addedAt = earlier.addedAt
+// AddHolder records a new sampled link, of which the node keeps linkTarget.
+func (inbox *Inbox) AddHolder(now clock.Local, holderBit uint64, linkTarget int) {
+	inbox.declined.linkedAt[holderBit], inbox.declined.maxDenialCount = now, (linkTarget-1)/2
+}
+
+// RemoveHolder records the end of a link.
+func (inbox *Inbox) RemoveHolder(holderBit uint64) { delete(inbox.declined.linkedAt, holderBit) }
+
+// getPresentBits omits the bits of set that a later link has taken.
+func (declined *declinedOffers) getPresentBits(set holderSet) uint64 {
+	for bit, linkedAt := range declined.linkedAt {
+		if linkedAt > set.updatedAt {
+			set.bits &^= bit
 		}
+	}
+	return set.bits
+}
+
+// DeclineOffer records an offer with NeedUnlisted from the link with holderBit. quorum is a majority of the outbound links.
+func (inbox *Inbox) DeclineOffer(now clock.Local, key message.Key, hasToken bool, holderBit uint64, quorum int) {
+	declined := &inbox.declined
+	holders, _ := declined.holders.Get(key.Short)
+	offer, _ := declined.spread.Get(key.Short)
+	holders = holderSet{declined.getPresentBits(holders) | declined.getPresentBits(offer.holders) | holderBit, now}
+	declined.holders.Set(key.Short, holders)
+	if bits.OnesCount64(holders.bits) >= quorum {
+		if !inbox.isDeclinedSpread(key.Short) {
+			offer.addedAt = inbox.now.Local
+		}
+		offer = spreadOffer{holders, inbox.pool.headCount + maxPooledHeadCount, key.Hour, declined.tokenKeyCount, hasToken, offer.addedAt}
 		if hasToken {
 			offer.endHeadCount = inbox.pool.headCount + maxDoubtfulHeadCount
 		}
-		inbox.declined.spread.Set(key.Short, offer)
 	}
-	inbox.declined.holderBits.Set(key.Short, holderBits)
+	if offer.holders = holders; offer.endHeadCount > 0 {
+		declined.spread.Set(key.Short, offer)
+	}
+}
+
+// isDenied reports whether so many of the present links have not offered a message that the others are no quorum. Colluders
+// that have offered it alone thus lose their quorum as links are replaced. Without checkpoints, the offers may be queued.
+func (inbox *Inbox) isDenied(holders holderSet) bool {
+	denialCount, offeredBits := 0, inbox.declined.getPresentBits(holders)
+	for bit, linkedAt := range inbox.declined.linkedAt {
+		if offeredBits&bit == 0 && inbox.now.Local.Sub(max(linkedAt, inbox.pool.resumedAt)) >= poolOfferTimeout {
+			denialCount++
+		}
+	}
+	return denialCount > inbox.declined.maxDenialCount && inbox.Chain.IsFresh(inbox.now.Local)
 }
 
 // DiscardOffer follows DeclineOffer if the node will not request the message before its listing.
@@ -84,13 +134,14 @@ func (inbox *Inbox) isDeclinedSpread(short message.ShortID) bool {
 	if inbox.isReplayExpired(offer.hour, offer.addedAt) { // Its listing may lie in a gap.
 		return false
 	}
-	return inbox.pool.headCount < offer.endHeadCount && (offer.hasToken && offer.tokenKeyCount == inbox.declined.tokenKeyCount || !inbox.pool.areTokensEnforced)
+	return inbox.pool.headCount < offer.endHeadCount && (offer.hasToken && offer.tokenKeyCount == inbox.declined.tokenKeyCount || !inbox.pool.areTokensEnforced) &&
+		!inbox.isDenied(offer.holders)
 }
 
 // forgetDeclined follows a verdict that sets the message aside.
 func (inbox *Inbox) forgetDeclined(short message.ShortID, rejection chain.Rejection) {
 	if offer, exists := inbox.declined.spread.Get(short); exists && rejection.AppliesTo(offer.hour) {
 		inbox.declined.spread.Set(short, spreadOffer{})
-		inbox.declined.holderBits.Set(short, 0)
+		inbox.declined.holders.Set(short, holderSet{})
 	}
 }

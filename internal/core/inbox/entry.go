@@ -39,6 +39,8 @@ type Entry struct {
 	state          entryState
 	isDelivered    bool
 	isRenewed      bool
+	// isReplay is the result of isRationedReplay at its arrival.
+	isReplay bool
 	// isRestored: a restart or a new epoch has returned it to the pool.
 	isRestored bool
 }

@@ -138,6 +138,8 @@ type Log interface {
 	// Find returns the position of the message with this key under Salt, even if retention has
 	// removed the entry. It has no false negatives for hours from FirstIndexedHour on. Of several entries, it prefers a retained one.
 	Find(key message.Key) (position Position, isLogged bool, err error)
+	// FindOffered is Find for a key that a neighbor has chosen. Its reads have their own queue and cache, so that they displace none of Find.
+	FindOffered(key message.Key) (position Position, isLogged bool, err error)
 	// FindVersion is Find for the keys with short in all hours from firstHour on. It may
 	// return a removed entry with an error, which then concerns the search for a retained one.
 	FindVersion(short message.ShortID, firstHour message.Hour) (LoggedVersion, error)

@@ -17,6 +17,8 @@ const (
 	maxPooledCount = 1 << 18
 	// maxBufferedCount bounds the pooled bodies in memory.
 	maxBufferedCount = 1 << 13
+	// maxReplayCount bounds the repeats of messages below the floor while tokens are enforced, because anyone can send those with their original tokens.
+	maxReplayCount = 64
 )
 
 const (
@@ -47,6 +49,8 @@ type pool struct {
 	byShort           map[message.ShortID]*Entry
 	byToken           map[chain.TokenPrefix]*Entry
 	bufferedCount     int
+	// replayCount entries have isReplay set.
+	replayCount int
 	// stalledCount of the buffered entries were overdue at the last sweep.
 	stalledCount int
 	// headCount is the number of heads that this process has applied.
@@ -98,7 +102,8 @@ func (inbox *Inbox) RateOffer(key message.Key, hasToken bool) Need {
 		return NeedNone
 	}
 	// Without an answer from the log, forwarding matters more than a second download.
-	if logged, isLogged, _ := inbox.Log.Find(key); isLogged && !inbox.earlyKeys.contains(key.Short) && !inbox.mayBeUnlisted(logged) {
+	logged, isLogged, _ := inbox.Log.FindOffered(key)
+	if isLogged && (!inbox.earlyKeys.contains(key.Short) && !inbox.mayBeUnlisted(logged) || inbox.isRationedReplay(logged) && inbox.pool.replayCount >= maxReplayCount) {
 		return NeedNone
 	}
 	return NeedUnlisted
@@ -222,10 +227,19 @@ func (inbox *Inbox) getLastOpenHour() message.Hour {
 // mayBeUnlisted reports whether a logged message without an early key can still need a verdict. That includes one
 // that is not listed above the floor, because its sender may have missed the listing, and has no other way to learn of it.
 func (inbox *Inbox) mayBeUnlisted(logged Position) bool {
+	return inbox.precedesHistory(logged) || inbox.earlyKeys.evicted.Contains(chain.Position(logged)) || inbox.isUnoffered(logged)
+}
+
+// precedesHistory reports whether the log has the message at logged before all that are listed above the floor.
+func (inbox *Inbox) precedesHistory(logged Position) bool {
 	floor := inbox.Chain.Head().Floor
 	index := slices.IndexFunc(inbox.retention, func(mark RetentionMark) bool { return mark.End > floor })
-	isBelowFloor := floor > 0 && (index < 0 || logged < inbox.retention[index].Position)
-	return isBelowFloor || inbox.earlyKeys.evicted.Contains(chain.Position(logged)) || inbox.isUnoffered(logged)
+	return floor > 0 && (index < 0 || logged < inbox.retention[index].Position)
+}
+
+// isRationedReplay reports whether a repeat of the message at logged counts toward maxReplayCount.
+func (inbox *Inbox) isRationedReplay(logged Position) bool {
+	return inbox.pool.areTokensEnforced && inbox.precedesHistory(logged) && !inbox.isUnoffered(logged)
 }
 
 func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
@@ -251,14 +265,15 @@ func (inbox *Inbox) addToPool(key message.Key, added *message.Message) Result {
 		isDeliverableSoon = !isDelivered && !NeedsListing(added) && inbox.isAboveBar(added, inbox.Log.FirstIndexedHour())
 		isDeliverable = isDeliverableSoon && err == nil && added.Hour() >= inbox.barHour
 	}
+	isReplay := isDelivered && inbox.isRationedReplay(early.Position)
 	// A message that awaits only a read or verdictTimeout may use the reserved half, so that a full buffer stops no early delivery.
-	if !isDeliverable && !inbox.HasBufferRoom(added.HasToken() || isDeliverableSoon) {
+	if !isDeliverable && !inbox.HasBufferRoom(added.HasToken() || isDeliverableSoon) || isReplay && inbox.pool.replayCount >= maxReplayCount {
 		inbox.pool.refusedAt.Set(key, inbox.now.Local)
 		inbox.Counters.Increment(counter.MessageRejected)
 		return ResultRefused
 	}
 	entry := inbox.newEntry(added, entryPooled)
-	if isDelivered {
+	if entry.isReplay = isReplay; isDelivered {
 		inbox.earlyKeys.take(key.Short)
 		inbox.migrated.Offered.Add(inbox.getEntryRange(early.Position))
 		entry.position, entry.isDelivered = early.Position, true // The log may lack this version's token or hour.
@@ -279,6 +294,9 @@ func (inbox *Inbox) insertPooled(entry *Entry) {
 	if entry.body != nil {
 		p.bufferedCount++
 	}
+	if entry.isReplay {
+		p.replayCount++
+	}
 }
 
 func (inbox *Inbox) removePooled(entry *Entry, next entryState) {
@@ -290,6 +308,9 @@ func (inbox *Inbox) removePooled(entry *Entry, next entryState) {
 	}
 	if entry.body != nil {
 		p.bufferedCount--
+	}
+	if entry.isReplay {
+		p.replayCount--
 	}
 }
 

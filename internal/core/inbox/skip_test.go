@@ -150,7 +150,7 @@ func TestDeclinedMessageCountsAsPooledOnceMostLinksOfferIt(t *testing.T) {
 	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
 	offered := d.signSingles(1, 100)[0]
 	for index, holderBit := range []uint64{1, 2, 2, 1, 4} {
-		if d.DeclineOffer(d.GetKey(offered.Fingerprint()), false, holderBit, 3); d.IsPooled(offered.ID()) != (index == 4) {
+		if d.DeclineOffer(d.now.Local, d.GetKey(offered.Fingerprint()), false, holderBit, 3); d.IsPooled(offered.ID()) != (index == 4) {
 			t.Fatalf("IsPooled is %t after offer %d", d.IsPooled(offered.ID()), index)
 		}
 	}
@@ -233,7 +233,7 @@ func TestDeclinedMessageLeavesThePoolAfterAGapLikeAFetchedOne(t *testing.T) {
 	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
 	messages := d.signSingles(2, 100)
 	declined, fetched := messages[0], messages[1]
-	d.DeclineOffer(d.GetKey(declined.Fingerprint()), false, 1, 1)
+	d.DeclineOffer(d.now.Local, d.GetKey(declined.Fingerprint()), false, 1, 1)
 	d.add(fetched)
 	d.listBelowFloor(messages...)
 	for _, expected := range []bool{true, false} {
@@ -301,5 +301,34 @@ func TestDeskThatBecomesARelayDoesNotClaimItsSkips(t *testing.T) {
 			t.Errorf("the relay claims %v after %d skips; expected %v", held, len(d.listSkippedIDs()), expected)
 		}
 		d.crash()
+	}
+}
+
+// Five of eight links offer a message. One of those is replaced, and the other four repeat their offers.
+func TestDeclinedMessageCountsAsPooledOnlyWhileMostOfThePresentLinksOfferIt(t *testing.T) {
+	for _, isSpread := range []bool{false, true} {
+		d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+		offered := d.signSingles(1, 100)[0]
+		offerOn := func(holderBits ...uint64) {
+			for _, holderBit := range holderBits {
+				d.DeclineOffer(d.now.Local, d.GetKey(offered.Fingerprint()), false, holderBit, 5)
+			}
+		}
+		for index := range 8 {
+			d.AddHolder(d.now.Local, 1<<index, 8)
+		}
+		offerOn(1, 2, 4, 8, 16)
+		d.runWithHeads(2 * time.Minute)
+		d.RemoveHolder(1)
+		d.AddHolder(d.now.Local, 1, 8)
+		if d.runWithHeads(30 * time.Second); !d.IsPooled(offered.ID()) {
+			t.Fatal("IsPooled is false before the new link has had the time to offer its pool")
+		}
+		if offerOn(2, 4, 8, 16); isSpread {
+			offerOn(1)
+		}
+		if d.runWithHeads(time.Minute); d.IsPooled(offered.ID()) != isSpread {
+			t.Errorf("IsPooled is %t; expected %t", !isSpread, isSpread)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func TestDiscardedOfferIsLackingUntilItArrivesOrIsListed(t *testing.T) {
 	messages := d.signSingles(2, 1)
 	for _, declined := range messages {
 		key := d.GetKey(declined.Fingerprint())
-		d.DeclineOffer(key, false, 1, 1)
+		d.DeclineOffer(d.now.Local, key, false, 1, 1)
 		d.DiscardOffer(key.Short)
 	}
 	d.list(messages[0])

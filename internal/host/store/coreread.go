@@ -36,6 +36,7 @@ type lookup struct {
 
 func (log *diskLog) startReadCaches() {
 	log.lookups.start(log, lookupCacheCapacity, lookupCacheCapacity/2, log.searchKeyFiles)
+	log.offerLookups.start(log, lookupCacheCapacity, lookupCacheCapacity/2, log.searchKeyFiles)
 	log.summaries.start(log, summaryCacheCapacity, summaryCacheCapacity/2, newBlockReader(log, log.readAvailableIndex))
 	log.checkpoints.reads.start(log, checkpointCacheCapacity, checkpointCacheCapacity/2, log.readStoredCheckpoint)
 	log.records.start(log, recordCacheCapacity, recordCacheCapacity/2, newBlockReader(log, log.readRecords))
@@ -66,6 +67,14 @@ func getFromBlock[Item any](cache *readCache[block, []Item], listed segment, pos
 }
 
 func (log *diskLog) Find(key message.Key) (inbox.Position, bool, error) {
+	return log.findKey(&log.lookups, key)
+}
+
+func (log *diskLog) FindOffered(key message.Key) (inbox.Position, bool, error) {
+	return log.findKey(&log.offerLookups, key)
+}
+
+func (log *diskLog) findKey(cache *readCache[message.Key, lookup], key message.Key) (inbox.Position, bool, error) {
 	found, candidates := log.findRecentKey(key)
 	needsRead := false
 	for _, candidate := range candidates {
@@ -75,7 +84,7 @@ func (log *diskLog) Find(key message.Key) (inbox.Position, bool, error) {
 	if !needsRead {
 		return found.position, found.isLogged, nil
 	}
-	found, err := log.lookups.get(key)
+	found, err := cache.get(key)
 	return found.position, found.isLogged, err
 }
 

@@ -165,3 +165,28 @@ func TestCachedLookupDoesNotHideALaterAppend(t *testing.T) {
 		requireNoError(t, store.Close())
 	})
 }
+
+// The core repeats a slow lookup at its next tick, and would never get a result that is evicted before.
+func TestOffersOfOldMessagesEvictNoOtherLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readCount atomic.Int64
+		store, messages := openColdLog(t, &hookedFileSystem{newMemoryFileSystem(), func(string, int64) error {
+			readCount.Add(1)
+			return nil
+		}})
+		log := store.Log()
+		needed := getKey(log, messages[0])
+		findKey(t, log, needed)
+		for _, offered := range messages[1:] {
+			_, _, _ = log.FindOffered(getKey(log, offered))
+			for other := range message.ShortID(20) { // The filter passes some of these on to a read.
+				_, _, _ = log.FindOffered(message.Key{Hour: needed.Hour, Short: getKey(log, offered).Short * (2*other + 3)})
+			}
+		}
+		advanceTime(time.Second)
+		previousCount := readCount.Load()
+		findKey(t, log, needed)
+		requireEqual(t, "count of further reads", readCount.Load()-previousCount, 0)
+		requireNoError(t, store.Close())
+	})
+}

@@ -168,7 +168,7 @@ func TestOpenRefusesInvalidManifest(t *testing.T) {
 	path := filepath.Join(testDirectory, logDirectoryName, manifestName)
 	flipByte := func(offset int) func(*memoryFileSystem) {
 		return func(files *memoryFileSystem) {
-			files.modifyFile(path, func(data []byte) []byte { data[offset] ^= 4; return data })
+			files.modifyFile(path, func(data []byte) []byte { data[offset] ^= 4; data[len(data)/2+offset] ^= 4; return data })
 		}
 	}
 	for name, test := range map[string]struct {
@@ -190,6 +190,31 @@ func TestOpenRefusesInvalidManifest(t *testing.T) {
 			}
 			requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 1)
 		})
+	}
+}
+
+func TestOpenSurvivesTheLossOfEitherPageOfTheManifest(t *testing.T) {
+	path := filepath.Join(testDirectory, logDirectoryName, manifestName)
+	for _, isReadable := range []bool{false, true} {
+		for _, offset := range []int64{0, 4096} {
+			runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+				messages := appendMessages(disk.Log(), 3, 10)
+				requireNoError(t, disk.Close())
+				disk.files.modifyFile(path, func(data []byte) []byte {
+					clear(data[min(int(offset), len(data)):min(int(offset)+4096, len(data))])
+					return data
+				})
+				disk.options.files = &hookedFileSystem{disk.files, func(readPath string, readOffset int64) error {
+					if !isReadable && readPath == path && readOffset == offset {
+						return syscall.EIO
+					}
+					return nil
+				}}
+				disk.Store = openStore(t, testDirectory, disk.options)
+				requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
+				requireKeys(t, disk.Log(), messages)
+			})
+		}
 	}
 }
 

@@ -41,10 +41,10 @@ type diskLog struct {
 	scannedSegments sync.Map
 
 	// These belong to the core's goroutine (coreread.go).
-	lookups    readCache[message.Key, lookup]
-	summaries  readCache[block, []indexEntry]
-	records    readCache[block, []logEntry]
-	waitBudget waitBudget
+	lookups, offerLookups readCache[message.Key, lookup]
+	summaries             readCache[block, []indexEntry]
+	records               readCache[block, []logEntry]
+	waitBudget            waitBudget
 
 	// These belong to the maintenance goroutine.
 	reserveSize     int64
@@ -152,6 +152,7 @@ func (log *diskLog) appendEntry(entry logEntry) {
 		key := fingerprint.Key(log.salt)
 		log.recentKeys.add(key, log.getEndLocked())
 		log.lookups.forget(key)
+		log.offerLookups.forget(key)
 	}
 	log.recordHistoryLocked(entry)
 	if log.unsyncedSize == 0 {

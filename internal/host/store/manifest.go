@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,9 @@ import (
 )
 
 const manifestName = "manifest"
+
+// The file holds the manifest manifestCopyCount times, each padded to a multiple of manifestPageSize, so no bad sector destroys it.
+const manifestCopyCount, manifestPageSize = 2, 4096
 
 // manifest is the root of the log: a file that it does not list is garbage.
 type manifest struct {
@@ -56,7 +60,9 @@ func (root *manifest) encode(network keys.NetworkID) []byte {
 	body := appendValue(nil, root.manifestHeader)
 	body = appendList(appendList(body, root.epochs), root.segments)
 	body = appendList(appendList(body, root.keyFiles), root.checkpointRanges)
-	return encodeDocument(manifestMagic, network, appendProgress(body, root.progress))
+	body = appendProgress(body, root.progress)
+	size := fileHeaderSize + len(network) + len(body) + listCountSize + checksumSize
+	return encodeDocument(manifestMagic, network, appendList(body, make([]byte, -size&(manifestPageSize-1))))
 }
 
 func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
@@ -73,6 +79,9 @@ func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
 			decodeValue[manifestHeader](input), decodeList[epoch](input), decodeList[segment](input),
 			decodeList[keyFileInfo](input), decodeList[chain.Range](input), decodeProgress(input, readFileVersion(data)),
 		}
+	}
+	if readFileVersion(data) >= 4 {
+		decodeList[byte](input)
 	}
 	if err := input.finish(); err != nil {
 		return manifest{}, err
@@ -91,6 +100,29 @@ func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
 	return root, nil
 }
 
+// readManifest returns the first intact copy and its version. A file of an earlier version has only one.
+func (log *diskLog) readManifest() (root manifest, version uint32, err error) {
+	path := log.getPath(manifestName)
+	fileSize, err := getFileSize(log.files, path)
+	if err != nil {
+		return manifest{}, 0, err
+	}
+	copySize := fileSize / manifestCopyCount
+	for _, part := range [...]struct{ offset, size int64 }{{0, copySize}, {copySize, copySize}, {0, fileSize}} {
+		data := make([]byte, part.size)
+		if err = readRange(log.files, path, part.offset, data); err != nil {
+			continue
+		}
+		if root, err = decodeManifest(log.options.Network, data); err == nil {
+			return root, readFileVersion(data), nil
+		}
+		if errors.Is(err, ErrWrongNetwork) {
+			break
+		}
+	}
+	return manifest{}, 0, err
+}
+
 // writeManifest makes the current manifest durable.
 func (log *diskLog) writeManifest() error {
 	log.manifestMutex.Lock()
@@ -100,7 +132,7 @@ func (log *diskLog) writeManifest() error {
 	root := log.root.clone()
 	log.mutex.Unlock()
 
-	if err := replaceFile(log.files, filepath.Join(log.directory, manifestName), root.encode(log.options.Network), fileMode); err != nil {
+	if err := replaceFile(log.files, filepath.Join(log.directory, manifestName), slices.Repeat(root.encode(log.options.Network), manifestCopyCount), fileMode); err != nil {
 		return fmt.Errorf("write the manifest: %w", err)
 	}
 

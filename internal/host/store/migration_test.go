@@ -17,7 +17,7 @@ func (d *desk) upgradeDesk(completeUntil, missedUntil clock.Network) {
 	advanceTime(time.Second)
 	killStore(d.t, d.Store, d.files)
 	d.files.modifyFile(d.log.getPath(manifestName), func(data []byte) []byte {
-		root, err := decodeManifest(testNetwork, data)
+		root, err := decodeManifest(testNetwork, data[:len(data)/manifestCopyCount])
 		requireNoError(d.t, err)
 		data = append(byteOrder.AppendUint32([]byte(manifestMagic), 1), testNetwork[:]...)
 		data = appendValue(data, manifestHeaderV1{Salt: root.Salt, CompleteUntil: completeUntil, MissedUntil: missedUntil})

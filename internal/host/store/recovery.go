@@ -102,12 +102,9 @@ func (log *diskLog) loadRecentKeys() error {
 // loadManifest reads the manifest, or creates one in a directory without a log.
 func (log *diskLog) loadManifest() (isVersion1 bool, err error) {
 	path := log.getPath(manifestName)
-	data, err := readFile(log.files, path)
+	root, version, err := log.readManifest()
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, log.createManifest()
-	}
-	if err == nil {
-		log.root, err = decodeManifest(log.options.Network, data)
 	}
 	if errors.Is(err, ErrCorrupt) {
 		return false, fmt.Errorf("%s: %w; delete %s to start with an empty inbox", path, err, log.directory)
@@ -115,8 +112,9 @@ func (log *diskLog) loadManifest() (isVersion1 bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", path, err)
 	}
+	log.root = root
 	// A killed process may have renamed the manifest without syncing the rename.
-	return readFileVersion(data) == 1, log.files.syncDirectory(log.directory)
+	return version == 1, log.files.syncDirectory(log.directory)
 }
 
 func (log *diskLog) createManifest() error {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"os"
@@ -71,8 +72,8 @@ func TestManifestsOfVersions2And3AreRead(t *testing.T) {
 	addedSize := 3*listCountSize + 2*binary.Size(chain.Conflict{}) + 2*8
 	for version, absentSize := range map[uint32]int{2: listCountSize + addedSize, 3: addedSize} {
 		root := manifest{epochs: []epoch{{}}, progress: &inbox.Progress{SkipEnd: 7}}
-		encoded := root.encode(testNetwork)
-		encoded = encoded[:len(encoded)-absentSize-checksumSize]
+		encoded, progress := root.encode(testNetwork), appendProgress(nil, root.progress)
+		encoded = encoded[:bytes.Index(encoded, progress)+len(progress)-absentSize]
 		byteOrder.PutUint32(encoded[len(manifestMagic):], version)
 		decoded, err := decodeManifest(testNetwork, appendChecksum(encoded, 0, 0))
 		requireNoError(t, err)

@@ -48,8 +48,8 @@ func (log *diskLog) getRequiredReserveSize() int64 {
 		return 0
 	}
 	size := int(log.root.getSyncedEnd()-log.root.IndexedEnd)*keyEntrySize +
-		len(log.recentKeys)*keyFileOverhead + len(log.root.keyFiles)*binary.Size(keyFileInfo{}) +
-		estimateProgressSize(log.progress.getStorable()) + len(log.root.segments)*binary.Size(segment{})
+		len(log.recentKeys)*keyFileOverhead + manifestCopyCount*(len(log.root.keyFiles)*binary.Size(keyFileInfo{})+
+		estimateProgressSize(log.progress.getStorable())+len(log.root.segments)*binary.Size(segment{}))
 	// A damaged key file is rewritten before the removal, too.
 	rewriteSize := 0
 	for _, info := range log.root.keyFiles {

@@ -56,6 +56,9 @@ func (log *Log) Find(key message.Key) (inbox.Position, bool, error) {
 	return position, isLogged, nil
 }
 
+// FindOffered implements inbox.Log.
+func (log *Log) FindOffered(key message.Key) (inbox.Position, bool, error) { return log.Find(key) }
+
 // FindVersion implements inbox.Log.
 func (log *Log) FindVersion(short message.ShortID, firstHour message.Hour) (found inbox.LoggedVersion, _ error) {
 	index := &log.index
