@@ -13,7 +13,7 @@ The options without numbers were rejected on paper.
 | Retractions | Fetch those of the tips that the desk has: the listing would have to name the tip, and the choice would show what the desk stores. Rank them by size only: a long correction is skipped first | A bit in the listing, and a third of the rate |
 | History | Skip it after 20 s too: an idle link would lose a night's tips | It gets the surplus, and is skipped at the floor |
 
-With 20% colluders, 1% of the desks have 5 colluding neighbors, who can keep a tip that only a colluding leaf has from being retried for 6,000 checkpoints. 5.6% have 4, who can
+With 20% colluders, 1% of the desks have 5 colluding neighbors, who can keep a tip that only a colluding leaf has from being retried [until one of them is replaced](bugs/colluders-hold-declined-tip.md). 5.6% have 4, who can
 draw retries while the directories are down. Both figures are calculated, and no adversary of the lab tries either.
 
 **Measurements.** `radio-desks.toml` with 200 peers and 4 trees per round carried 147 tips/s of 64 to 3,000 bytes. The 11 honest desks with 1 Mbit/s that ran throughout received 0.980 to 0.990 Mbit/s, with 2 s added to the interval for the burst.

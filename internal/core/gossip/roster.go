@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/core/counter"
+	"treecast/internal/core/recent"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -44,8 +45,6 @@ type rosterLink struct {
 	// offer is the neighbor's latest certificate, if it was newer than this node's.
 	offer   *roster.Certificate
 	retryAt clock.Local
-	// failedSerial is that of the last download from this link that failed.
-	failedSerial uint64
 }
 
 // rosterDownload pulls a roster from one neighbor, a chunk at a time.
@@ -61,6 +60,8 @@ type rosterDownload struct {
 	isStoring    bool
 	untaken      *RosterChunk
 	failureCount int
+	// failedSerials has, by peer, the serial of its last download that failed. It outlasts the peer's links.
+	failedSerials recent.Map[roster.Index, uint64]
 	// The download has received chunkCount chunks. slowCount earlier ones were too slow.
 	chunkCount, slowCount int
 }
@@ -195,9 +196,9 @@ func (gossip *Gossip) pullRoster(now clock.Local) {
 	case d.isStoring:
 		return
 	case d.source == nil:
-	case !gossip.Rosters.RecordCertificate(d.certificate) || gossip.findLink(d.source.id) == nil:
+	case !gossip.Rosters.RecordCertificate(d.certificate):
 		d.source = nil
-	case now.Sub(d.requestedAt) > rosterChunkTimeout,
+	case now.Sub(d.requestedAt) > rosterChunkTimeout, gossip.findLink(d.source.id) == nil,
 		// Anyone can open an inbound link and send chunks slowly.
 		!d.source.isOutbound && best != nil && best.isOutbound && now.Sub(d.startedAt) > rosterChunkTimeout:
 		gossip.abandonDownload(now)
@@ -223,7 +224,8 @@ func (gossip *Gossip) pullRoster(now clock.Local) {
 func (gossip *Gossip) isOwnRosterNewest() bool {
 	serial := gossip.Rosters.GetNewest().Serial
 	maySupply := func(l *link) bool {
-		return l.isUniform && l.roster.offer != nil && l.roster.offer.Serial > max(serial, l.roster.failedSerial)
+		failedSerial, _ := gossip.download.failedSerials.Get(l.peer)
+		return l.isUniform && l.roster.offer != nil && l.roster.offer.Serial > max(serial, failedSerial)
 	}
 	return gossip.countLinks(maySupply) == 0 &&
 		gossip.countLinks(func(l *link) bool { return l.isUniform && l.status.RosterSerial == serial }) >= max(gossip.dialer.getQuorum(), 1)
@@ -300,6 +302,7 @@ func (gossip *Gossip) handleChunk(now clock.Local, neighbor *link, chunk *wire.R
 func (gossip *Gossip) abandonDownload(now clock.Local) {
 	gossip.Counters.Increment(counter.RosterDownloadFailed)
 	d := &gossip.download
-	d.source.roster.retryAt, d.source.roster.failedSerial = now.Add(rosterRetryDelay), d.certificate.Serial
+	d.source.roster.retryAt, d.failedSerials.Capacity = now.Add(rosterRetryDelay), inboundPeerCapacity
+	d.failedSerials.Set(d.source.peer, d.certificate.Serial)
 	d.source = nil
 }

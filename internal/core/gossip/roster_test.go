@@ -153,3 +153,17 @@ func TestRestartedNodeServesNoMessageBeforeItHasItsEarlierRoster(t *testing.T) {
 		t.Error("the relay serves nothing, although a quorum of its neighbors has its roster")
 	}
 }
+
+func TestNeighborThatClosesEachLinkKeepsNoWithheldRosterInForce(t *testing.T) {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	target, next := n.peers[0], rostertest.SignUpdate(t, other.Operator, other.Roster, nil)
+	for round := range 4 {
+		n.run(2 * redialDelay)
+		withholder := target.links[slices.IndexFunc(target.links, func(l *link) bool { return l.isOutbound && l.peer == 1 })]
+		withholder.roster.offer = next.Certificate()
+		if n.run(time.Second); target.Rosters.IsStale(next.GetActivation()) != (round == 0) {
+			t.Fatalf("IsStale is %t during download %d from the same neighbor", round != 0, round)
+		}
+		n.closeLink(withholder.id)
+	}
+}

@@ -255,3 +255,24 @@ func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
 		})
 	}
 }
+
+func TestUndeletableFilePreventsNeitherTheStartNorOtherDeletions(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		var undeletable string
+		disk.files.setFault(func(called operation, path string) error {
+			if called == operationRemove && filepath.Ext(path) == indexSuffix && (undeletable == "" || path == undeletable) {
+				undeletable = path
+				return syscall.EPERM
+			}
+			return nil
+		})
+		appendMessages(disk.Log(), 20, 10)
+		allowRetention(disk.Log(), clock.Network(2*time.Hour))
+		advanceTime(time.Minute)
+		requireEqual(t, "segment count", len(disk.files.findPaths(segmentSuffix)), 0)
+		requireNoError(t, disk.Close())
+		disk.Store = openStore(t, testDirectory, disk.options)
+		advanceTime(time.Second)
+		requireError(t, disk.Err(), syscall.EPERM)
+	})
+}

@@ -148,12 +148,12 @@ func (log *diskLog) deleteGarbage() error {
 	}
 	for _, name := range names {
 		if isLogFile(name) && !isListed[name] {
-			if err := removeIfExists(log.files, log.getPath(name)); err != nil {
-				return fmt.Errorf("delete an obsolete inbox file: %w", err)
-			}
+			err = cmp.Or(err, removeIfExists(log.files, log.getPath(name))) // One file must not keep the others.
 		}
 	}
-	log.hasGarbage = false
+	if log.hasGarbage = err != nil; err != nil {
+		return fmt.Errorf("delete an obsolete inbox file: %w", err)
+	}
 	return nil
 }
 

@@ -78,7 +78,8 @@ func (log *diskLog) load() error {
 	if err := log.loadCheckpointRanges(); err != nil {
 		return err
 	}
-	return log.deleteGarbage()
+	_ = log.deleteGarbage() // Maintenance repeats a failed deletion, and reports it.
+	return nil
 }
 
 // loadRecentKeys reads the keys that no key file has, and raises FirstIndexedHour over those that are lost.
