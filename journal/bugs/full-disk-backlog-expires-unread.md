@@ -9,3 +9,5 @@ An independent test of the store's fixes found it, with a disk that stayed full 
 **Tests.** `TestBacklogOfAFullDiskIsRetainedFromItsCommitOn` and `clients/full_disk_backlog_expires_unread`.
 
 **Cost.** A [backlog that exceeds the disk](retention-leaves-disk-full.md) takes one `retention_age` for each part.
+
+The entries that had awaited a *hanging* sync still aged from their append, and now count as late too (`TestBacklogOfAHangingDiskIsRetainedFromItsCommitOn`).

@@ -103,6 +103,13 @@ func (log *diskLog) commit() error {
 func (log *diskLog) restartCommitTimeout() {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
+	log.restartCommitTimeoutLocked()
+}
+
+func (log *diskLog) restartCommitTimeoutLocked() {
+	if log.getCommitErrorLocked() != nil {
+		log.lateEnd = log.getEndLocked()
+	}
 	log.commitStartTime = time.Now()
 }
 
@@ -184,8 +191,9 @@ func (log *diskLog) isWriterOld() bool {
 func (log *diskLog) publishBatch(updated segment, batch []logEntry) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	log.root.segments[len(log.root.segments)-1], log.commitStartTime = updated, time.Now()
-	if log.commitErr != nil {
+	log.restartCommitTimeoutLocked()
+	log.root.segments[len(log.root.segments)-1] = updated
+	if int(updated.getEnd())-len(batch) < int(log.lateEnd) {
 		log.lateSyncTimes[updated.First] = log.retentionTime
 	}
 	for _, entry := range batch {

@@ -80,8 +80,10 @@ type diskLog struct {
 	// retentionTime and keptFrom are the arguments of SetRetention.
 	retentionTime clock.Network
 	keptFrom      inbox.Position
-	// lateSyncTimes has, by segment, the retentionTime of its last write after a failed commit. Its age counts from then.
+	// lateSyncTimes has, by segment, the retentionTime of its last write of entries before lateEnd, which
+	// have awaited a failed or hanging commit. Its age counts from then.
 	lateSyncTimes map[inbox.Position]clock.Network
+	lateEnd       inbox.Position
 	// recentKeys holds every key from root.IndexedEnd on, and some earlier ones.
 	recentKeys keyTable
 	// keyFiles are those of root.keyFiles. The slices are replaced, never modified.

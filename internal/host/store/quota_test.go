@@ -2,6 +2,7 @@ package store
 
 import (
 	"io/fs"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -79,5 +80,24 @@ func TestBacklogOfAFullDiskIsRetainedFromItsCommitOn(t *testing.T) {
 		allowRetention(disk.Log(), clock.Network(3*time.Hour))
 		advanceTime(time.Minute)
 		requireEqual(t, "Start an hour later", disk.Log().Start(), 3)
+	})
+}
+
+func TestBacklogOfAHangingDiskIsRetainedFromItsCommitOn(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		resumed := make(chan struct{})
+		advanceTime(time.Minute)
+		disk.files.setFault(func(_ operation, path string) error {
+			if filepath.Ext(path) == segmentSuffix {
+				<-resumed
+			}
+			return nil
+		})
+		appendMessages(disk.Log(), 3, 10)
+		time.Sleep(time.Minute)
+		allowRetention(disk.Log(), clock.Network(2*time.Hour))
+		close(resumed)
+		advanceTime(time.Minute)
+		requireEqual(t, "Start after the commit", disk.Log().Start(), 0)
 	})
 }
