@@ -15,3 +15,18 @@ kills, pauses, partitions in one or both directions, full, old and empty disks, 
 With the short history, 79 channels began after sequence 1 without a channel gap, all at readers that had a retention gap. Several hundred tips were reported as failed, mostly after an outage of their sender and although they were delivered.
 In one run, 51 deliveries at three nodes missed the 30 s, and one tip stayed pending. About 1,600 lookups or searches disagreed with the stream. No node ended without either an accepted tip or a gap for it.
 Much of that is the documented effect of an absence beyond the history, but nobody has shown that all of it is.
+
+## The short history, again
+
+A second independent campaign, whose checker names and counts each excuse, ran with `history_s` and `retention_age` of 15 s on 20 real processes. Seeds 101 and 102 had four directories, and 103 and 104 six.
+Its checker first had to learn the state `listed`, which it then required to be delivered and to follow an absence beyond the history. The four runs had 11,618 submissions, 184,677 deliveries and 206 faults.
+
+| Symptom above | In these runs | Explanation |
+|---|---|---|
+| Lookups and searches that disagree with the stream | None, except 3,673 lookups that gave 404 | For each of those, the next page showed that retention had removed the tip |
+| Channels that skip sequences without a channel gap | 60 | Each followed a `retention` or `unreadable` gap in that stream, which stands for the predecessor |
+| Delivered tips that were reported as failed | None | 139 were reported as `listed`, each after its sender's absence beyond the history |
+| Late deliveries, and tips that stayed pending | None | |
+
+One check failed once: a channel ended after its first tip, with the documented error. Its desk had been away beyond the history, so it knew no position of that channel, and could not have noticed a fork of it.
+The two earlier records were not analyzed again.

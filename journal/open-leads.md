@@ -4,27 +4,9 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 ## Gossip
 
-Measured:
-
-- One outbound liar keeps the vote running: 55 probes/s instead of 14.
 - If all wall clocks step by 30 s, all nodes are ready again after 10 to 14 s, against 3 to 4 s on 5e65a64.
-- With `fault_bound=0.4` and 5 of 13 relays killed, acceptance took 7 to 34 s.
-- Nine members that send up to 27,000 bitmap deltas a second take a node to 70% of a core. No tip was late.
-- 8 of 20 relays with outages longer than retention had a time gap although they ended with every accepted tip. So had 7 of 9 complete nodes after a stop of 30 hours. Neither was traced.
-- With a week's retention, new and erased desks got an expiry gap that reaches the last full hour.
-- `checking_channels` once lasted 17 s after a gap, and a start with a wrong clock took 11 s.
-
-From reading:
-
-- The comparison's cursors are in memory, so each restart lists the whole log from each of 32 candidates.
-- Colluders can start the dial test every 10 s, and the vote at will, so their error probabilities add up.
-- `getInboundLinkLimit` assumes 8 links per member. With the temporary link, they fit only while 56% of the relays run.
-- With a new log, a desk with a slow clock fetches nothing without a majority for 6 hours.
-- The wait for hanging disks does not restart for a tip that was logged before an outage.
-- A listing's deadline ends after 40 s, so a long honest one on a slow link could confirm a needless gap.
-- `failedSerial` is per link. In a small network, a liar that closes each link may keep a withheld roster in force.
-- A new link lists from `MissedUntil` rounded down by 5 s, so one that is replaced before the progress is stored may add a false gap.
-- A fork's expired orphan may be delivered after later tips of the other branch.
+- With `fault_bound=0.4` and 5 of 13 relays killed, acceptance took 7 to 34 s. That was before checkpoints.
+- Nodes that share a wrong clock and start in a minority postdate their logs, by reading. They cannot tell that from a start after a long outage, whose entries the chain's time would backdate.
 
 ## The store and admission
 
@@ -35,9 +17,6 @@ From reading:
 - The reserve frees one inode, where retention needs two.
 - On a nearly full disk, a client that submits without a pause may make most closures and acceptances share a failing write.
 - The erasure's reserve is not synced, and loses its margin after an exchange with a competing writer. A new outage record may then not fit.
-- A copy of a running desk can have a half-written key file, which rejects no cursor. The watermark may not notice the records that such a copy lacks.
-- One obsolete file that cannot be deleted keeps a desk busy, and prevents its start.
-- While keys are lost, each start reads the whole log, and fails on a read error. Entries that waited for a hanging sync still age from their append.
 
 ## Relays and anonymity
 
@@ -72,18 +51,14 @@ From reading, unless a run is named:
 
 - With `history_s = 20`, nodes got seven unexplained time gaps after a power loss, in one run. Relays did not sync their checkpoints then.
 - Pooled tips are dropped 256 checkpoints after a restart, so a backlog that is listed more slowly costs their senders more trees.
-- Nodes that share a wrong clock and start in a minority may postdate their logs.
 - After a long outage of the directories, a desk that has just returned on 10 Mbit/s cannot download the backlog within 30 s of its acceptance.
 - Successors that were stored just before the buffer filled never showed `has_spread` in one run, so they may cost further trees.
-- `listHiddenPayloads` may skip large replicas, and so inflate a retention gap.
-- Disk reads for offers of old tips, and the transport's verification of unrequested bodies, have no bound.
 - After an outage of 60 hours, an expired tip stayed pooled for 55 s before it was accepted, in one simulation.
 - A repeated post has the same `Idempotency-Key` but can have another body, and `forward --match ''` posts every tip.
 - Plain `inbox` has one file per address, so a tab of a read-only token gets the latest command's rights at a reload.
 - The operator's `ready` gauge depends on `checking_channels`.
 - At round trips of 750 and 900 ms, `join` failed the upload test on an unlimited link, in one run. At 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
-- Any member can replay tips below the floor into every pool, at the cost of a new tip.
 - A postponed `rotate directory` prints that it has created a key. An undo keeps a thief's huge `history_mib`, and UPnP stays on a service that disconnects later.
 - `appoint` during a single directory's restart rebuilt the index without waiting, in one run. With 6 of 10 relays running, it took 38 s or more.
 - A delay of 5 ms per read of `directory.db` nearly halted the chain at 40 tips/s, while all four directories were `live`.
