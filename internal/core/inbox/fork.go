@@ -54,10 +54,10 @@ func (inbox *Inbox) recordSkip(previous *chain.Checkpoint) {
 	}
 }
 
-// recordResumption keeps head if the directories have signed less than once per follower.EffectDelay since previous.
-// No other branch can have had a message accepted in a shorter stall.
+// recordResumption keeps head if it follows a stall. The directories sign at least once per follower.EffectDelay,
+// and another branch needs one more to have a message accepted.
 func (inbox *Inbox) recordResumption(previous *chain.Header, head *chain.Checkpoint) {
-	if kept := &inbox.forks.Resumptions; head.Time.Sub(previous.Time).Seconds() > follower.EffectDelay.Seconds()*float64(head.Height-previous.Height) {
+	if kept := &inbox.forks.Resumptions; head.Time.Sub(previous.Time).Seconds() > follower.EffectDelay.Seconds()*float64(head.Height-previous.Height+1) {
 		*kept = append((*kept)[max(len(*kept)+1-maxResumptionCount, 0):], head.GetSignedHeader())
 	}
 }
