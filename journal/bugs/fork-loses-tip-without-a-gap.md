@@ -18,7 +18,7 @@
 | The directories compare the header with their index, and sign the loss | It needs a way from any member to the directories, and a header that nodes of the earlier release cannot parse |
 | Let the follower take a different `HistoryHash` at one position for a conflict too | Built. A node then waited for a later confirmation where the check of the ancestors had sufficed, and `TestPositionsOfAnAbandonedBranchAreUndone` failed |
 
-**Tests.** `TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap`, `TestPeerThatIsAwayDuringTheReportOfAForkGetsOneGap`, `TestOnlyTwoSignedHeadersOfDifferentBranchesCauseAGap`.
+**Tests.** `TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap`, `TestPeerThatIsAwayDuringTheReportOfAForkGetsOneGap`, `TestOnlyTwoSignedHeadersOfDifferentBranchesCauseAGap`, and on real processes `TestTipOfAnAbandonedBranchIsListedAgainAndReported`, which needs `-long`.
 
 **Cost.** Version 4 of the manifest, which grows by 2.5 KB and by 0.6 KB per stall, up to 64. An extension field of the frame. The gap has no start, and the holders record it too. After a real fork, any member with a header of each branch can cause that gap, even if no tip was lost.
 
