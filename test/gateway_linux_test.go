@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/xml"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 )
@@ -125,7 +127,7 @@ func (router *router) startNATPMP() {
 	})
 }
 
-// startUPnP accepts only permanent leases. A search also gets the answer of a device that is not the gateway.
+// startUPnP accepts only permanent leases, and no change of a mapping's host. A search also gets the answer of a device that is not the gateway.
 func (router *router) startUPnP() {
 	const (
 		answer = "HTTP/1.1 200 OK\r\nST: urn:schemas-upnp-org:device:InternetGatewayDevice:1\r\n" +
@@ -140,27 +142,44 @@ func (router *router) startUPnP() {
 	router.desk.serveHTTP(privateIP+":5000", func(http.ResponseWriter, *http.Request) {
 		router.t.Error("the desk has called a device that is not its gateway")
 	})
+	type arguments struct {
+		NewProtocol, NewInternalClient, NewPortMappingDescription string
+		NewExternalPort, NewInternalPort, NewLeaseDuration        uint16
+	}
+	var mutex sync.Mutex
+	mappingByProtocol := map[string]*arguments{}
 	router.serveHTTP(routerIP+":5000", func(writer http.ResponseWriter, request *http.Request) {
-		type arguments struct {
-			NewProtocol, NewInternalClient                     string
-			NewExternalPort, NewInternalPort, NewLeaseDuration uint16
-		}
+		mutex.Lock()
+		defer mutex.Unlock()
 		var call struct {
 			Add    *arguments `xml:"Body>AddPortMapping"`
 			Delete *arguments `xml:"Body>DeletePortMapping"`
+			Get    *arguments `xml:"Body>GetSpecificPortMappingEntry"`
 		}
 		_ = xml.NewDecoder(request.Body).Decode(&call)
 		result := ""
+		setFault := func(code int) {
+			writer.WriteHeader(http.StatusInternalServerError)
+			result = fmt.Sprintf("<s:Fault><detail><UPnPError><errorCode>%d</errorCode></UPnPError></detail></s:Fault>", code)
+		}
 		switch {
+		case call.Get != nil && mappingByProtocol[call.Get.NewProtocol] == nil:
+			setFault(714)
+		case call.Get != nil:
+			encoded, _ := xml.Marshal(mappingByProtocol[call.Get.NewProtocol])
+			result = string(encoded)
 		case call.Delete != nil:
+			delete(mappingByProtocol, call.Delete.NewProtocol)
 			router.setForwarding(0, "", strings.ToLower(call.Delete.NewProtocol))
 		case call.Add == nil:
 			fmt.Fprint(writer, description)
 			return
 		case call.Add.NewLeaseDuration != 0:
-			writer.WriteHeader(http.StatusInternalServerError)
-			result = "<s:Fault><detail><UPnPError><errorCode>725</errorCode></UPnPError></detail></s:Fault>"
+			setFault(725)
+		case cmp.Or(mappingByProtocol[call.Add.NewProtocol], call.Add).NewInternalClient != call.Add.NewInternalClient:
+			setFault(718)
 		default:
+			mappingByProtocol[call.Add.NewProtocol] = call.Add
 			destination := fmt.Sprintf("%s:%d", call.Add.NewInternalClient, call.Add.NewInternalPort)
 			router.setForwarding(call.Add.NewExternalPort, destination, strings.ToLower(call.Add.NewProtocol))
 		}

@@ -16,8 +16,14 @@ func TestPortMappingSurvivesFaults(t *testing.T) {
 	addDesks(t, service, 3, "yes")
 	subtests := map[string]func(*testing.T){}
 	for name, check := range map[string]func(t *testing.T, router *router, invitation string){
-		"NewPrivateAddress": checkNewPrivateAddress,
-		"KilledJoin":        checkKilledJoin,
+		"NewPrivateAddress": func(t *testing.T, router *router, invitation string) {
+			checkNewPrivateAddress(t, router, invitation, false)
+		},
+		"NewPrivateAddressAfterACrash": func(t *testing.T, router *router, invitation string) {
+			checkNewPrivateAddress(t, router, invitation, true)
+		},
+		"ServiceDisconnectsLater": checkServiceDisconnectsLater,
+		"KilledJoin":              checkKilledJoin,
 		"DisconnectedService": func(t *testing.T, router *router, invitation string) {
 			checkTwoServices(t, router, invitation, "utf-8")
 		},
@@ -37,12 +43,17 @@ func TestPortMappingSurvivesFaults(t *testing.T) {
 	runConcurrently(t, subtests)
 }
 
-func checkNewPrivateAddress(t *testing.T, router *router, invitation string) {
+func checkNewPrivateAddress(t *testing.T, router *router, invitation string, hasCrashed bool) {
 	const nextIP = "192.168.1.3"
 	router.startUPnP()
 	router.desk.run("treecast", "join", "--relay", "yes", invitation)
-	router.startRelay()
+	if router.startRelay(); hasCrashed {
+		router.desk.stop()
+	}
 	router.desk.runScript(fmt.Sprintf("ip address del %s/24 dev eth0; ip address add %s/24 dev eth0; ip route replace default via %s", privateIP, nextIP, routerIP))
+	if hasCrashed {
+		router.desk.start("node")
+	}
 	waitUntil(router.ctx, t, "the router forwards to the new address", func() bool {
 		time.Sleep(time.Second)
 		return strings.Count(router.run("nft", "list", "ruleset"), "dnat to "+nextIP) == 2
@@ -73,6 +84,18 @@ func checkTwoServices(t *testing.T, router *router, invitation, encoding string)
 	checkContains(t, router.desk.run("treecast", "join", invitation), "This desk relays for others at")
 }
 
+func checkServiceDisconnectsLater(t *testing.T, router *router, invitation string) {
+	connectedPath := router.startTwoServices("utf-8")
+	router.desk.run("treecast", "join", "--relay", "yes", invitation)
+	router.startRelay()
+	connectedPath.Store("/first")
+	router.setForwarding(0, "", "tcp", "udp")
+	waitUntil(router.ctx, t, "the node maps its port on the other service", func() bool {
+		time.Sleep(time.Second)
+		return router.countForwardingRules() == 2
+	})
+}
+
 func (router *router) announceGateway() {
 	router.serveDatagrams("239.255.255.250:1900", func([]byte) [][]byte {
 		return [][]byte{fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nST: urn:schemas-upnp-org:device:InternetGatewayDevice:1\r\n"+
@@ -80,15 +103,17 @@ func (router *router) announceGateway() {
 	})
 }
 
-// startTwoServices serves a description in encoding. Both services accept mappings, but only the second is connected.
-func (router *router) startTwoServices(encoding string) {
+// startTwoServices serves a description in encoding. Both services accept mappings, but only that of connectedPath is connected.
+func (router *router) startTwoServices(encoding string) (connectedPath *atomic.Value) {
+	connectedPath = &atomic.Value{}
+	connectedPath.Store("/second")
 	const service = "<service><serviceType>urn:schemas-upnp-org:service:%s:1</serviceType><controlURL>/%s</controlURL></service>"
 	router.announceGateway()
 	router.serveHTTP(routerIP+":5000", func(writer http.ResponseWriter, request *http.Request) {
-		status := strings.TrimPrefix(request.URL.Path, "/")
-		if status == "" {
+		status := map[bool]string{true: "Connected", false: "Disconnected"}[request.URL.Path == connectedPath.Load()]
+		if request.URL.Path == "/" {
 			fmt.Fprintf(writer, `<?xml version="1.0" encoding=%q?><root><device><serviceList>`+service+service+`</serviceList></device></root>`,
-				encoding, "WANIPConnection", "Disconnected", "WANPPPConnection", "Connected")
+				encoding, "WANIPConnection", "first", "WANPPPConnection", "second")
 			return
 		}
 		if status == "Connected" && strings.Contains(request.Header.Get("SOAPAction"), "AddPortMapping") {
@@ -97,4 +122,5 @@ func (router *router) startTwoServices(encoding string) {
 		fmt.Fprintf(writer, `<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body>`+
 			`<Response><NewConnectionStatus>%s</NewConnectionStatus></Response></s:Body></s:Envelope>`, status)
 	})
+	return connectedPath
 }

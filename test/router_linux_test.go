@@ -95,7 +95,7 @@ func checkPortMapping(t *testing.T, router *router, invitation string) {
 			t.Errorf("the router has %d rules %s; expected %d", count, stage, expected)
 		}
 	}
-	checkContains(t, router.desk.run("treecast", "join", invitation), "relays for others")
+	checkContains(t, router.desk.run("treecast", "join", invitation), fmt.Sprintf("This desk relays for others at %s:7400", router.primaryIP))
 	checkRuleCount("after join", 0)
 	router.startRelay()
 	router.setForwarding(0, "", "tcp", "udp")

@@ -11,4 +11,13 @@
 
 **Test.** `TestPortMappingSurvivesFaults`.
 
-**Open.** An independent test of the fix found another form on real processes, which no test covers yet. After a crash and a new private address, the UPnP mapping stays with the previous address until its lease ends, because `addPort` does not handle the router's error 718.
+An independent test of the fix found the first of these further forms on real processes, and the others by reading:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a crash and a new private address, the UPnP mapping stayed with the previous address | The router answers error 718, and the new process did not know that address | The mapping's description has a hash of the API token. After error 718, the node deletes a mapping with its own description, and so never another desk's |
+| The mapping stayed on a service that disconnected later | Such a service accepts renewals | Each renewal asks for the status first |
+| A failed UDP renewal removed the working TCP mapping | Renewals used the rollback of the first request | They no longer do |
+| A stopping node deleted another host's mapping of its port | It deleted by port | It asks whose the mapping is |
+
+`TestPortMappingSurvivesFaults` covers the first two, and `TestUPnPLeavesOtherMappingsAlone` the others. `checkPortMapping` looked for a text that `join` always prints, and now checks the relay's address.

@@ -78,6 +78,8 @@ type JoinOptions struct {
 	gateway       netip.Addr
 	// gatewayFile names the router that an unfinished join has asked for a mapping, which may outlive that join.
 	gatewayFile string
+	// mappingOwner is that of the node's mappings.
+	mappingOwner string
 	// listedPort is the port of the desk's roster entry, or 0. The others are from the configuration.
 	listedPort, storedListenPort, apiPort uint16
 }
@@ -214,7 +216,7 @@ func (options *JoinOptions) applyDownloadBudget(settings *config.Node) error {
 func (options *JoinOptions) applySettings(settings config.Node, isRejoin bool) error {
 	options.isRelayDefault, options.apiPort = options.Relay == RelayDefault, settings.APIAddress.Port()
 	options.listenAddress, options.gateway = settings.ListenAddress, settings.PortMappingGateway
-	options.gatewayFile = settings.KeyFile + draftInfix + "-gateway"
+	options.gatewayFile, options.mappingOwner = settings.KeyFile+draftInfix+"-gateway", getMappingOwner(settings)
 	text, _ := os.ReadFile(options.gatewayFile) // It exists only after an unfinished join.
 	if gateway, err := netip.ParseAddr(string(text)); err == nil {
 		options.gateway = gateway

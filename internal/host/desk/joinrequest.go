@@ -59,7 +59,7 @@ func (options *JoinOptions) requestJoin(ctx context.Context, invitation enrollme
 	if err := store.WriteFileAtomically(options.gatewayFile, []byte(gateway.String()), config.SecretFileMode); err != nil {
 		return first.response, err
 	}
-	remove, err := portmap.Mapping{Gateway: gateway, ExternalPort: options.Port, InternalPort: listenAddress.Port()}.Add(ctx)
+	remove, err := portmap.Mapping{Gateway: gateway, ExternalPort: options.Port, InternalPort: listenAddress.Port(), Owner: options.mappingOwner}.Add(ctx)
 	if err == nil {
 		defer remove()
 		if attempt := attemptAt(listenAddress); attempt.mayBeRelay() || !attempt.isUnreachable {

@@ -3,6 +3,8 @@ package desk
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"log/slog"
 	"os"
@@ -78,13 +80,19 @@ func startPortMapping(ctx context.Context, settings config.Node, logger *slog.Lo
 	ctx, cancel := context.WithCancel(ctx)
 	var worker sync.WaitGroup
 	if gateway := settings.PortMappingGateway; gateway.IsValid() {
-		mapping := portmap.Mapping{Gateway: gateway, ExternalPort: settings.JoinPort, InternalPort: cmp.Or(settings.ListenAddress.Port(), settings.JoinPort)}
+		mapping := portmap.Mapping{Gateway: gateway, ExternalPort: settings.JoinPort, InternalPort: cmp.Or(settings.ListenAddress.Port(), settings.JoinPort), Owner: getMappingOwner(settings)}
 		worker.Go(func() { mapping.Maintain(ctx, logger) })
 	}
 	return func() {
 		cancel()
 		worker.Wait()
 	}
+}
+
+// getMappingOwner returns a portmap.Mapping.Owner that outlasts changes of the desk's key and address.
+func getMappingOwner(settings config.Node) string {
+	digest := sha256.Sum256([]byte("treecast port mapping " + settings.APIToken))
+	return hex.EncodeToString(digest[:4])
 }
 
 // AddObserver returns options that run observe beside options.ObserveStatus.

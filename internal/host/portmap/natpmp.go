@@ -32,3 +32,5 @@ func (router natPMPMapper) addPort(ctx context.Context, protocol string) error {
 func (router natPMPMapper) removePort(_ context.Context, protocol string) {
 	_, _ = router.newClient().AddPortMapping(strings.ToLower(protocol), int(router.InternalPort), 0, 0) // The lease ends it otherwise.
 }
+
+func (natPMPMapper) isDisconnected(context.Context) bool { return false }

@@ -32,12 +32,16 @@ var protocols = []string{"TCP", "UDP"}
 type Mapping struct {
 	Gateway                    netip.Addr
 	ExternalPort, InternalPort uint16
+	// Owner tells this desk's mappings from those of other desks behind the router, which any of its hosts can read.
+	Owner string
 }
 
 // mapper applies a Mapping by one protocol. Its methods take one of protocols.
 type mapper interface {
 	addPort(ctx context.Context, protocol string) error
 	removePort(ctx context.Context, protocol string)
+	// isDisconnected reports whether the router says that it forwards nothing through this mapper.
+	isDisconnected(ctx context.Context) bool
 }
 
 // FindGateway returns the next hop toward remote. It returns the zero value unless that and local are private IPv4 addresses.
@@ -58,22 +62,22 @@ func FindGateway(local, remote netip.Addr) netip.Addr {
 
 // Add creates the mapping for both protocols or for neither. remove ends it before its lease does.
 func (mapping Mapping) Add(ctx context.Context) (remove func(), err error) {
-	router, err := mapping.findMapper(ctx)
+	router, err := mapping.findMapper(ctx, addPorts)
 	if err != nil {
 		return nil, err
 	}
 	return func() { removePorts(ctx, router, protocols) }, nil
 }
 
-// findMapper returns the first mapper that has added the mapping.
-func (mapping Mapping) findMapper(ctx context.Context) (mapper, error) {
-	natPMPErr := addPorts(ctx, natPMPMapper{mapping})
+// findMapper returns the first mapper for which add succeeds.
+func (mapping Mapping) findMapper(ctx context.Context, add func(context.Context, mapper) error) (mapper, error) {
+	natPMPErr := add(ctx, natPMPMapper{mapping})
 	if natPMPErr == nil {
 		return natPMPMapper{mapping}, nil
 	}
 	services, upnpErr := discoverUPnP(ctx, mapping)
 	for _, service := range services {
-		if upnpErr = addPorts(ctx, service); upnpErr == nil {
+		if upnpErr = add(ctx, service); upnpErr == nil {
 			return service, nil
 		}
 	}
@@ -92,8 +96,18 @@ func addPorts(ctx context.Context, router mapper) error {
 	return nil
 }
 
+// renewPorts is addPorts for a mapping whose leases may outlast the failure.
+func renewPorts(ctx context.Context, router mapper) error {
+	for _, protocol := range protocols {
+		if err := router.addPort(ctx, protocol); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func removePorts(ctx context.Context, router mapper, protocols []string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*requestTimeout)
 	defer cancel()
 	for _, protocol := range protocols {
 		router.removePort(ctx, protocol)
@@ -103,13 +117,16 @@ func removePorts(ctx context.Context, router mapper, protocols []string) {
 // Maintain keeps the mapping until ctx ends, and then removes it.
 func (mapping Mapping) Maintain(ctx context.Context, logger *slog.Logger) {
 	var router mapper
+	add := addPorts
 	for loggedError := ""; ctx.Err() == nil; _ = wait.Sleep(ctx, renewalInterval) {
-		if router != nil && addPorts(ctx, router) == nil {
+		if router != nil && router.isDisconnected(ctx) {
+			removePorts(ctx, router, protocols) // Another service may have taken over the connection.
+		} else if router != nil && renewPorts(ctx, router) == nil {
 			continue
 		}
 		// A router that has restarted may serve UPnP at another URL.
-		if found, err := mapping.findMapper(ctx); err == nil {
-			router, loggedError = found, ""
+		if found, err := mapping.findMapper(ctx, add); err == nil {
+			router, add, loggedError = found, renewPorts, ""
 		} else if err.Error() != loggedError && ctx.Err() == nil {
 			loggedError = err.Error()
 			logger.Warn("cannot renew the port mapping", "error", err)

@@ -22,7 +22,9 @@ const (
 	gatewayDeviceType = "urn:schemas-upnp-org:device:InternetGatewayDevice:1"
 	// codeOnlyPermanentLeases is the error of a router that accepts no lease but 0.
 	codeOnlyPermanentLeases = 725
-	httpTimeout             = 5 * time.Second
+	// codeConflict is the error for a port that is mapped to another address.
+	codeConflict = 718
+	httpTimeout  = 5 * time.Second
 )
 
 // serviceTypes have the same actions for port mappings.
@@ -123,9 +125,12 @@ func (router *upnpMapper) addPort(ctx context.Context, protocol string) error {
 		removePorts(ctx, router, protocols)
 		router.localIP = localIP
 	}
-	err = router.requestLease(ctx, protocol, leaseDuration)
-	if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault && fault.Detail.UPnPError.Errorcode == codeOnlyPermanentLeases {
-		err = router.requestLease(ctx, protocol, 0)
+	if err = router.requestMapping(ctx, protocol); hasErrorCode(err, codeConflict) {
+		// A process that has crashed may have left the mapping with this host's previous address.
+		if entry, findErr := router.findEntry(ctx, protocol); findErr == nil && entry.NewPortMappingDescription == router.getDescription() {
+			router.removePort(ctx, protocol)
+			err = router.requestMapping(ctx, protocol)
+		}
 	}
 	if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault {
 		return fmt.Errorf("error %d %.60q", fault.Detail.UPnPError.Errorcode, fault.Detail.UPnPError.ErrorDescription)
@@ -135,20 +140,49 @@ func (router *upnpMapper) addPort(ctx context.Context, protocol string) error {
 	return nil
 }
 
+func hasErrorCode(err error, code int) bool {
+	fault, isFault := errors.AsType[*soap.SOAPFaultError](err)
+	return isFault && fault.Detail.UPnPError.Errorcode == code
+}
+
+func (router *upnpMapper) getDescription() string { return "Treecast " + router.Owner }
+
+func (router *upnpMapper) requestMapping(ctx context.Context, protocol string) error {
+	err := router.requestLease(ctx, protocol, leaseDuration)
+	if hasErrorCode(err, codeOnlyPermanentLeases) {
+		return router.requestLease(ctx, protocol, 0)
+	}
+	return err
+}
+
 func (router *upnpMapper) requestLease(ctx context.Context, protocol string, lease time.Duration) error {
 	return router.performAction(ctx, "AddPortMapping", &struct {
 		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
 	}{
 		NewExternalPort: strconv.Itoa(int(router.ExternalPort)), NewProtocol: protocol,
 		NewInternalPort: strconv.Itoa(int(router.InternalPort)), NewInternalClient: router.localIP,
-		NewEnabled: "1", NewPortMappingDescription: "Treecast", NewLeaseDuration: strconv.Itoa(int(lease.Seconds())),
+		NewEnabled: "1", NewPortMappingDescription: router.getDescription(), NewLeaseDuration: strconv.Itoa(int(lease.Seconds())),
 	}, nil)
 }
 
+// mappingEntry is what the router has stored for a port.
+type mappingEntry struct{ NewInternalClient, NewPortMappingDescription string }
+
+func (router *upnpMapper) findEntry(ctx context.Context, protocol string) (entry mappingEntry, err error) {
+	err = router.performAction(ctx, "GetSpecificPortMappingEntry", router.getEntryKey(protocol), &entry)
+	return entry, err
+}
+
+func (router *upnpMapper) getEntryKey(protocol string) any {
+	return &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{NewExternalPort: strconv.Itoa(int(router.ExternalPort)), NewProtocol: protocol}
+}
+
+// removePort keeps a mapping that the router shows to be another host's.
 func (router *upnpMapper) removePort(ctx context.Context, protocol string) {
-	_ = router.performAction(ctx, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{
-		NewExternalPort: strconv.Itoa(int(router.ExternalPort)), NewProtocol: protocol,
-	}, nil) // The lease ends it otherwise.
+	entry, _ := router.findEntry(ctx, protocol)
+	if entry.NewInternalClient == "" || entry.NewInternalClient == router.localIP || entry.NewPortMappingDescription == router.getDescription() {
+		_ = router.performAction(ctx, "DeletePortMapping", router.getEntryKey(protocol), nil) // The lease ends it otherwise.
+	}
 }
 
 func (router *upnpMapper) performAction(ctx context.Context, action string, arguments, response any) error {
