@@ -6,7 +6,7 @@
 
 **Cause.** Only a row without separators counted as a note, and a spreadsheet pads every row.
 
-**Fix.** A row with only a name and numbers refuses the file if its position sets it apart from the desks: at the top, at the end, or after an empty row.
+**Fix.** A row with only a name and numbers refuses the file if its position sets it apart from the desks: at the top, at the end, or after an empty row. It does so anywhere if the list has at least as many complete rows, because a heading between two groups has no such position.
 
 | Attempt | Result |
 |---|---|
@@ -17,4 +17,7 @@
 
 **Tests.** `TestNoteDoesNotBecomeADesk`. `TestTextInAnotherEncodingIsNamed` covers files and arguments that are not UTF-8.
 
-**Cost.** A real desk in such a position has to be moved or given a value. A note directly below a list that has other rows with only a name cannot be told from a desk.
+**Cost.** Such a real desk has to be given a value.
+
+**Limit.** In a list in which most desks have only a name, an adjacent note has the same bytes as one more desk. Refusing it would refuse every plain list of names.
+Its invitation has no email address, and admits nobody unless the operator hands it out.

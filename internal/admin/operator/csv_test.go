@@ -122,15 +122,19 @@ func TestVariantsOfTheHeaderAreRecognized(t *testing.T) {
 func TestNoteDoesNotBecomeADesk(t *testing.T) {
 	const list = "name,email,relay\nNorth,a@example.org,yes\nSouth,b@example.org,no\n"
 	for sheet, expected := range map[string]string{
-		strings.Replace(list, "North", "Radio,,\nNorth", 1): `line 2: "Radio"`,
-		list + ",,\nUpdated in May,,\n":                     `line 5: "Updated in May"`,
-		list + "Updated in May,,\nAsk the editor,,\n":       `line 4: "Updated in May"`,
-		list + "Total,2,\n":                                 `line 4: "Total"`,
-		list + "East,,\n\nUpdated,3 May 2027,\n":            `line 6: "Updated"`,
-		list + ",,\nNewspapers,,\nEast,c@example.org,\n":    `line 5: "Newspapers"`,
-		"name\nNorth\nSouth\n\nUpdated in May\n":            `line 5: "Updated in May"`,
-		"name;domain\nNorth;Host 1\nSouth;\n;\nTotal;2\n":   `line 5: "Total"`,
-		"name,city\nNorth,Oulu\nSouth,Turku\nTwo desks,\n":  `line 4: "Two desks"`,
+		strings.Replace(list, "North", "Radio,,\nNorth", 1):                                    `line 2: "Radio"`,
+		list + ",,\nUpdated in May,,\n":                                                        `line 5: "Updated in May"`,
+		list + "Updated in May,,\nAsk the editor,,\n":                                          `line 4: "Updated in May"`,
+		list + "Newspapers,,\nEast,c@example.org,\n":                                           `line 4: "Newspapers"`,
+		strings.Replace(list, "North", "Radio,,\nNorth", 1) + "Print,,\nEast,c@example.org,\n": `line 2: "Radio"`,
+		list + "East,,\nWest,c@example.org,\nUpdated in May,,\n":                               `line 4: "East"`,
+		"name\nNorth\n***\nSouth\n":                                                            `line 3: "***"`,
+		list + "Total,2,\n":                                                                    `line 4: "Total"`,
+		list + "East,,\n\nUpdated,3 May 2027,\n":                                               `line 6: "Updated"`,
+		list + ",,\nNewspapers,,\nEast,c@example.org,\n":                                       `line 5: "Newspapers"`,
+		"name\nNorth\nSouth\n\nUpdated in May\n":                                               `line 5: "Updated in May"`,
+		"name;domain\nNorth;Host 1\nSouth;\n;\nTotal;2\n":                                      `line 5: "Total"`,
+		"name,city\nNorth,Oulu\nSouth,Turku\nTwo desks,\n":                                     `line 4: "Two desks"`,
 	} {
 		if invitees, _, err := ParseInvitees(strings.NewReader(sheet)); err == nil || !strings.Contains(err.Error(), expected+" could be a note") {
 			t.Errorf("%q: got %+v and error %v; expected %s", sheet, invitees, err, expected)

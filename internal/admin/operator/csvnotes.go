@@ -8,7 +8,7 @@ import (
 )
 
 // Every desk is a vote against the fault bound, so a note, total or heading must not become one. A spreadsheet
-// saves such a row like a desk that has only a name, and only its position in the list tells them apart.
+// saves such a row like a desk that has only a name, and only the other rows, or its position among them, tell them apart.
 
 const (
 	// maxNoteRowCount rows after an empty row, and no more than precede it, can be notes. More are a second group of desks.
@@ -55,12 +55,19 @@ func checkForNotes(rows []listRow) error {
 		bareTailIndex--
 	}
 	var candidates []listRow
-	areOthersComplete := true
+	areOthersComplete, completeCount, bareCount := true, 0, 0
 	for index, row := range rows {
+		if row.isComplete {
+			completeCount++
+		} else if row.isBare {
+			bareCount++
+		}
 		isSeparated := index > 0 && row.isBare && row.followsEmptyRow
 		switch {
+		case row.isBare && !strings.ContainsFunc(row.Name, isAlphanumeric):
+			return newNoteError(row, "")
 		case isSeparated && index >= bareTailIndex && len(rows)-index <= min(index, maxNoteRowCount):
-			return newNoteError(row, "remove the empty rows above it")
+			return newNoteError(row, ", or remove the empty rows above it")
 		case isSeparated || index >= bareTailIndex || index == 0 && row.isBare:
 			candidates = append(candidates, row)
 		default:
@@ -68,12 +75,19 @@ func checkForNotes(rows []listRow) error {
 		}
 	}
 	if len(candidates) > 0 && areOthersComplete && len(rows)-len(candidates) >= minCompleteRowCount {
-		return newNoteError(candidates[0], "move it between two other desks")
+		return newNoteError(candidates[0], "")
+	}
+	if bareCount > 0 && completeCount >= max(bareCount, minCompleteRowCount) {
+		return newNoteError(rows[slices.IndexFunc(rows, func(row listRow) bool { return row.isBare })], fmt.Sprintf("; %d of the %d rows have only a name", bareCount, len(rows)))
 	}
 	return nil
 }
 
-func newNoteError(row listRow, remedy string) error {
-	return fmt.Errorf("line %d: %.100q could be a note, total or heading; remove it, or if it is a desk, fill in its email or relay, or %s",
-		row.line, row.Name, remedy)
+func isAlphanumeric(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsNumber(character)
+}
+
+func newNoteError(row listRow, suffix string) error {
+	return fmt.Errorf("line %d: %.100q could be a note, total or heading; remove it, or if it is a desk, fill in its email, or \"auto\" in a column \"relay\"%s",
+		row.line, row.Name, suffix)
 }
