@@ -63,6 +63,11 @@ func TestDeskKeepsItsDownloadBudgetAndReportsWhatItSkips(t *testing.T) {
 	setBudget(0.25)
 	checkNoError(t, cluster.StartAll(ctx))
 	checkOutput("download_mbit_s is 0.25; expected at least 0.31", "status")
+	status, err := desk.Client.GetStatus(ctx)
+	checkNoError(t, err)
+	if _, isWarned := status.FindWarning("download_budget_exceeded"); !isWarned || status.Download.MbitPerSecond <= 0.3 || status.Download.MbitPerSecond > 0.31 {
+		t.Errorf("the warnings are %v, and the budget is %+v; expected download_budget_exceeded and the minimum", status.Warnings, status.Download)
+	}
 	cluster.StopAll()
 	setBudget(budgetMbit)
 	checkNoError(t, cluster.StartAll(ctx))

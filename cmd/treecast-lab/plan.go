@@ -27,7 +27,7 @@ type planCommand struct {
 	Revealed    float64 `group:"Conditions" default:"0.5" help:"Share of honest leaves that the adversary locates through gossip."`
 	Rate        float64 `group:"Conditions" default:"200" help:"Broadcasts per second in the network."`
 	Zipf        float64 `group:"Conditions" default:"0.5" help:"Zipf exponent of the senders' rates."`
-	Gossip      float64 `group:"Conditions" default:"1.3" name:"gossip-s" help:"Seconds from a release to 99% of peers."`
+	Gossip      float64 `group:"Conditions" default:"1.3" name:"gossip-s" help:"Seconds from a release to 99% of peers. The default adds 0.2 s to the 1.1 s simulated among 50,000 peers."`
 	Uplink      float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
 
 	CellMbps        float64 `group:"Limits" default:"0.85" help:"Cell traffic each way at the full pace, in Mbit/s."`
