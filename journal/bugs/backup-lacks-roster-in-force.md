@@ -10,4 +10,7 @@
 
 **Test.** `TestBackupHasTheRosterInForceWhileAnotherIsPending`.
 
-**Open.** An independent test of the fix found another form on real processes, which no test covers yet. With another `data_dir`, `recover` still waits for the activation: the backup has those rosters in the default directory, but its `node.toml` keeps the setting.
+**Second form.** An independent test of the fix found that with another `data_dir`, `recover` still waited: the backup has those rosters in the default directory, but its `node.toml` keeps the setting.
+A restored service now copies them to the configured directory. Resetting `data_dir` in the backup would have moved the log to the wrong disk, and left a surviving `directory.db` behind.
+
+**Tests.** `TestRestoredNodeFindsTheRosterInForceInAnotherDataDirectory` and `TestDocumentedProceduresRestoreTheNetwork/BackupWithAnotherDataDirectory`.

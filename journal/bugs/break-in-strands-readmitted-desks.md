@@ -12,4 +12,8 @@
 
 **Test.** `TestDirectoryKeepsItsKeyUntilReadmittedRelaysAreBack`.
 
-**Open.** An independent test of the fix found another form on real processes, which no test covers yet. With four directories, the desks stay stranded: the readmitting roster needs the quorum that the thief has revoked, and `appoint` takes only the thief's relays. `directories appoint directory` brought them back in one run, with a gap at every desk.
+**Second form.** An independent test of the fix found that with four directories the desks stayed stranded: the readmitting roster needed the quorum that the thief had revoked, and `appoint` took only the thief's relays.
+Until the chain has listed the recovery, a roster now needs no listing if it replaces a stolen key's, or if an undo has left no quorum of directories in the newest one.
+The members' [check of revocations](../revocation-log.md) still applies to all later rosters.
+
+**Tests.** `TestRostersOfAnUndoNeedNoQuorumOfTheDirectoriesThatTheThiefHasRevoked` and `TestDocumentedProceduresRestoreTheNetwork/BreakInThatHasReplacedAllRelays`.

@@ -1,4 +1,4 @@
-# Open: false confirmations on a partitioned host can undo its standby's revocations
+# False confirmations on a partitioned host undid its standby's revocations
 
 **Found by** a review of the [gap of serials](equal-serial-undoes-revocation.md), and then shown on real processes.
 
@@ -22,11 +22,13 @@ It costs a second rotation, with the flag, if a thief has raced one without it.
 **Fourth fix.** The test on real processes failed once with the undone revocation. By reading, the rotation was stored between the service's checks and its signature, so neither applied to the new key.
 The service now signs only with the key that it has examined.
 
-**Open, with a single directory.** Three false confirmations permit over 200 rosters, which exceed the standby's gap. Naming those serials as unknown would also shut out the members that hold this host's own rosters.
-A false `--stolen` has the same result. An independent test of the third fix showed two more cases on real processes:
+**What remained, with a single directory.** Three false confirmations permitted over 200 rosters, which exceed the standby's gap. An independent test of the third fix showed two more cases on real processes:
 
-- One false confirmation and two rotations undo the revocation, because the third key's roster drops the unspread range of the second.
-- After a plain rotation at the start of a partition, the relay that holds the refused roster stays ready and gets all tips, and the revoked desk reads them there. The tests check only that members refuse the roster.
+- One false confirmation and two rotations undid the revocation, because the third key's roster dropped the unspread range of the second.
+- After a plain rotation at the start of a partition, the relay that holds the refused roster stayed ready and got all tips, and the revoked desk read them there.
+
+**Fifth fix.** Members [check the revocations themselves](../revocation-log.md), whatever the serial and the key, and the relay with the outdated roster gets and serves no tips.
+A false `--stolen` still replaces the standby's revocation: that flag is the operator's decision that unseen rosters are a thief's.
 
 | Rejected, without building | Why |
 |---|---|
@@ -35,4 +37,4 @@ A false `--stolen` has the same result. An independent test of the third fix sho
 
 **Tests.** `TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation` and `TestChainOrdersTheOperator/PartitionedSingleDirectoryUndoesNoRevocation`.
 `TestRotationBeforeASingleDirectoryNoticesItsPartitionUndoesNoRevocation`, `TestReplacementOfAStolenKeyOvertakesUnseenRosters` and `TestRotationDuringAPollAwaitsTheNextOne`.
-`TestRepeatedFalseNoNetworkConfirmationsUndoNoRevocation` and `TestSecondRotationAtAPartitionedSingleDirectoryUndoesNoRevocation` are expected to fail.
+`TestRepeatedFalseNoNetworkConfirmationsUndoNoRevocation` and `TestSecondRotationAtAPartitionedSingleDirectoryUndoesNoRevocation`, and `TestForkedRostersUndoNoRevocation` on real processes.

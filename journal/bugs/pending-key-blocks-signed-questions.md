@@ -8,4 +8,5 @@
 
 **Test.** `TestNameIsCertifiedForTheRosterInForce`.
 
-**Open.** An independent test of the fix found another form on real processes, which no test covers yet. A second rotation while the first is pending overwrites the previous key, and blocks signed questions until the first is in force.
+**Second form.** An independent test of the fix found that a second rotation, while the first was pending, overwrote the previous key. The registry now keeps every retired key that has signed one of
+its node's rosters, until the next rotation. The test's case `two_signing_keys` covers that.

@@ -1,14 +1,21 @@
-# Open: `recover` trusts revoked relays if they are most of the backup's
+# `recover` trusted revoked relays if they were most of the backup's
 
 **Found by** a review of [the fix for restarted relays](restarted-relays-confirm-backup.md).
 
-**Symptom.** Most relays of a backup were revoked since, and still run with its roster. `recover` without `--roster` takes that for the present one, and its next roster undoes the revocations.
+**Symptom.** Most relays of a backup were revoked since, and still run with its roster. `recover` without `--roster` takes that for the present one, and its next roster undid the revocations.
 
-**Cause.** The restored host sees the same messages as in a network whose other relays are down. Its roster skips 200 serials, so valid members accept it.
+**Cause.** The restored host sees the same messages as in a network whose other relays are down. Its roster skips 200 serials, and members compared only serials.
 
-| Considered, without building | Why it is no fix yet |
+**Fix.** The host cannot know, but the members can: they [refuse a roster that lacks their revocations](../revocation-log.md). They also ignore that service's refusal of their key.
+`recover --roster` now merges a roster with a lower serial, and the next roster reaches both sides without the directories.
+
+| Considered, without building | Why not |
 |---|---|
-| The recovery's rosters name the skipped serials as unknown for good | A member with a roster of the lost host that never spread would refuse every later one, and miss their revocations. [The gap](equal-serial-undoes-revocation.md) exists to replace those. `recover --roster` would first have to merge such a roster into a registry that has moved on |
+| The recovery's rosters name the skipped serials as unknown for good | Every holder of a lost roster would refuse them, even if it has no revocation |
 | Always require `--roster` | It moves the trust to one member, whose rosters can be outdated too |
 
-**Test.** `TestRecoveryAmongRevokedRelaysUndoesNoRevocation` is expected to fail.
+**Limit.** After `--stolen`, a repeated undo from a second outdated copy still loses the revocations after that copy. A member that holds them has the same state as one that holds a thief's
+latest roster, which must be replaceable, or [the thief blocks the recovery](stolen-key-blocks-recovery.md). Without that flag, members now refuse.
+
+**Tests.** `TestRecoveryAmongRevokedRelaysUndoesNoRevocation`, `TestOutdatedRegistryMergesARosterWithALowerSerial`, `TestRefusalOfARegistryWithoutTheDesksRevocationsDoesNotCount` and
+`TestForkedRostersUndoNoRevocation/RecoveryAmongRevokedRelays`.

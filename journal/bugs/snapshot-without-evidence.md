@@ -19,7 +19,8 @@ With 4 or 6 directories, a command lists its cancellation itself while the servi
 
 What remains is a cancellation before the first roster, or while no chain runs. With a single directory, a restored memory also admits until its node's next checkpoint. Take two
 runs: in one the service stops and starts, and in the other it stops, is imaged, stores a cancellation and is restored. It reads the same
-bytes and gets the same messages in both, so it admits in both or in neither.
+bytes and gets the same messages in both, so it admits in both or in neither. A second review confirmed that: the only other
+witnesses are the desks that hear of the cancellation, and these runs have none. Admitting in neither is the last option below, and does not cover a restored memory.
 
 | Option | Result |
 |---|---|

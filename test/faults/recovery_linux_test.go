@@ -298,7 +298,7 @@ func replaceAllRelays(network *Network) (members Group) {
 	network.WaitForHealth("the majority is lost", func(health operator.Health) bool { return !health.IsReady })
 	network.RunOperator("recover", "--no-network")
 	members = network.LaunchDesks(3, 0)
-	network.WaitForHealth("a roster lists the new relays", func(health operator.Health) bool { return health.RelayCount == 7 })
+	network.WaitForHealth("a roster lists the new relays", func(health operator.Health) bool { return health.RelayCount == len(network.Nodes)+1 })
 	publishChange(members, "revoke", "desk-0", "desk-1", "desk-2")
 	members[0].Broadcast(single)
 	return members

@@ -122,7 +122,8 @@ func (client *Client) post(ctx context.Context, path string, body []byte, maxRes
 	case response.StatusCode == http.StatusOK:
 		return encoded, nil
 	case response.StatusCode == http.StatusForbidden && json.Unmarshal(encoded, &refusal) == nil:
-		return nil, &Refusal{removeControls(refusal.Reason), refusal.SerialInForce}
+		refusal.Reason = removeControls(refusal.Reason)
+		return nil, &refusal
 	}
 	return nil, fmt.Errorf("the operator's join service answered with status %d; try again later", response.StatusCode)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
 )
 
 // The endpoints of the join service. Each identifies its caller by the identity
@@ -104,6 +105,8 @@ type Refusal struct {
 	Reason string `json:"reason"`
 	// SerialInForce is set only if a check-in is refused. The relays are known to use that roster, or a later one.
 	SerialInForce uint64 `json:"serial_in_force,omitempty"`
+	// Revocations accompanies SerialInForce, and is that of the service's registry.
+	Revocations roster.RevocationLog `json:"revocations,omitzero"`
 }
 
 func (refusal *Refusal) Error() string { return refusal.Reason }

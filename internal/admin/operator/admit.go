@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -13,6 +14,7 @@ import (
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/transport"
 )
 
 // relayTester is enrollment.MeasureRelay, or a function that queues for it.
@@ -52,7 +54,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 	case offer.Port == 0 && desk.Entry != nil && desk.Entry.Address == netip.AddrPortFrom(source, cmp.Or(offer.ListedPort, desk.Entry.Address.Port())):
 		response.RelayAddress = desk.Entry.Address
 	case offer.Port == 0:
-		reason = errors.New("its port is in use; stop the program that has it, which may be this desk's node, or choose another with --port")
+		response.RelayAddress, reason = operator.findRunningRelay(ctx, desk, netip.AddrPortFrom(source, offer.ListedPort))
 	default:
 		response.RelayAddress = netip.AddrPortFrom(source, offer.Port)
 		response.UploadMbitsPerSecond, reason = testRelay(ctx, response.RelayAddress, offer.Token)
@@ -80,6 +82,19 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 		return errors.Join(registry.claimEntry(desk, *desk.Joined), registry.putDesk(desk))
 	})
 	return response, err
+}
+
+// findRunningRelay returns address if the desk's node, which holds that port, answers there with its listed key.
+func (operator *Operator) findRunningRelay(ctx context.Context, desk *Desk, address netip.AddrPort) (netip.AddrPort, error) {
+	portErr := errors.New("its port is in use; stop the program that has it, which may be this desk's node, or choose another with --port")
+	newest, _ := operator.findNewestRoster() // The publisher reports an error.
+	if newest == nil || !desk.IsRelay() || address.Port() != desk.Entry.Address.Port() {
+		return netip.AddrPort{}, portErr
+	}
+	if transport.CallRelayAt(ctx, newest, desk.Index, address, func(*tls.Conn) error { return nil }) != nil {
+		return netip.AddrPort{}, fmt.Errorf("its node does not answer at %s, and %w", address, portErr)
+	}
+	return address, nil
 }
 
 // updateForDesk is update in a queue of its own. Thousands of desks may join at

@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"treecast/internal/admin/appointment"
+	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
@@ -62,8 +64,7 @@ func (operator *Operator) readBackupFiles() (files []backupFile, err error) {
 		}
 		// newest may be pending, and neighbors offer no earlier roster.
 		for _, earlier := range operator.listEarlierRosters(newest) {
-			stored := store.NewRosterDirectory(filepath.Join(directoryName, desk.NewSettings(registry.Operator, 0).DataDir), registry.Operator)
-			files = append(files, backupFile{stored.GetRosterPath(earlier.Serial), bytes.Clone(earlier.Bytes())})
+			files = append(files, backupFile{getBackupRosterDirectory("", registry.Operator).GetRosterPath(earlier.Serial), bytes.Clone(earlier.Bytes())})
 			runtime.KeepAlive(earlier)
 		}
 		// It keeps a restored state from signing that epoch's number again.
@@ -81,6 +82,27 @@ func (operator *Operator) readBackupFiles() (files []backupFile, err error) {
 		return nil
 	})
 	return files, err
+}
+
+// getBackupRosterDirectory returns the rosters under the default data_dir, where a backup has them whatever its configuration says.
+func getBackupRosterDirectory(stateDirectory string, operatorKey keys.OperatorPublic) store.RosterDirectory {
+	return store.NewRosterDirectory(filepath.Join(stateDirectory, directoryName, desk.NewSettings(operatorKey, 0).DataDir), operatorKey)
+}
+
+// restoreRosters copies a backup's rosters to the configured data_dir, unless that has later ones.
+func (operator *Operator) restoreRosters() error {
+	settings, err := config.Load(operator.GetNodeConfigFile())
+	if err != nil {
+		return err
+	}
+	configured := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey)
+	present := configured.MapAll()
+	for _, copied := range getBackupRosterDirectory(operator.path, settings.OperatorKey).MapAll() {
+		if !slices.ContainsFunc(present, func(stored *roster.Roster) bool { return !isNewer(copied, stored) }) {
+			err = errors.Join(err, configured.WriteRoster(copied))
+		}
+	}
+	return err
 }
 
 // backupFile has a name that is relative to the backup's directory.

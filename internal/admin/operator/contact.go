@@ -54,7 +54,8 @@ type contact struct {
 	// provenSerial is the highest that has had one, and unprovenSince is zero if none awaits it.
 	unprovenSerial, provenSerial uint64
 	unprovenSince                time.Time
-	// These are from the latest status.
+	// These are from the latest status. claimedSerial is neighborSerial without the check against a certificate.
+	claimedSerial    uint64
 	neighborSerial   uint64
 	holderCount      int
 	serialInForce    uint64
@@ -133,7 +134,7 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 		contact.unprovenSerial, contact.unprovenSince = contact.knownSerial, now
 	}
 	contact.hasRefusedRoster = slices.ContainsFunc(status.Warnings, func(warning node.Warning) bool { return warning.Code == "roster_refused" })
-	contact.neighborSerial = min(status.NeighborRosterSerial, status.KnownRosterSerial)
+	contact.claimedSerial, contact.neighborSerial = status.NeighborRosterSerial, min(status.NeighborRosterSerial, status.KnownRosterSerial)
 	if contact.holderCount = status.NeighborRosterHolderCount; contact.serialInForce != status.RosterSerial {
 		contact.serialInForce, contact.reachableShare = status.RosterSerial, 0
 	}

@@ -42,11 +42,32 @@ func (state *publication) isUrgent(activationDelay time.Duration) bool {
 
 // isPending is false for a roster that the next one has to replace.
 func (state *publication) isPending(now time.Time, activationDelay time.Duration) bool {
-	if state.newest == nil || isPostdated(state.newest, now, activationDelay) {
+	if state.newest == nil || state.network.isStolen(state.newest) || isPostdated(state.newest, now, activationDelay) ||
+		state.network.mayReplace(state.newest, now, chooseActivationDelay(activationDelay, state.newest.ActiveCount())) {
 		return false
 	}
 	age := now.Sub(desk.GetActivationTime(state.newest.Header))
 	return age < 0 || age < activationMargin && !state.isUrgent(activationDelay)
+}
+
+// mayReplace reports whether the next roster takes the place of newest, which is pending with enough time left to spread another.
+// Members download no roster that takes effect after their pending one, so a thief could always keep one pending. And the
+// roster that undoes a thief's would shut desks out for a whole delay, although the operator has readmitted them.
+func (network Network) mayReplace(newest *roster.Roster, now time.Time, delay time.Duration) bool {
+	activation := desk.GetActivationTime(newest.Header)
+	return (network.isStolen(newest) || network.NeedsRoster && activation.Equal(network.UndoActivation)) &&
+		activation.Sub(now) >= max(delay/2, MinActivationDelay)
+}
+
+// setActivation sets the round of header, which follows newest.
+func (network *Network) setActivation(header *roster.Header, newest *roster.Roster, now time.Time, delay time.Duration) {
+	roundMs, isReplacement := uint64(header.Parameters.RoundMs), network.mayReplace(newest, now, delay)
+	if header.ActivationRound = uint64(now.Add(delay).UnixMilli())/roundMs + 1; isReplacement {
+		header.ActivationRound = min(header.ActivationRound, uint64(desk.GetActivationTime(newest.Header).UnixMilli())/roundMs)
+	}
+	if isReplacement || network.isStolen(newest) {
+		network.UndoActivation = desk.GetActivationTime(*header).UTC()
+	}
 }
 
 // computeDelayReduction returns by how much the next roster's delay must shrink, so that its oldest change takes

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
@@ -57,6 +58,8 @@ type Desk struct {
 	Entry     *Entry       `json:"entry,omitempty"`
 	Index     roster.Index `json:"index,omitempty"`
 	IsRevoked bool         `json:"revoked,omitempty"`
+	// RetiredKeys are the identities of earlier entries, which no recovery lists again.
+	RetiredKeys []keys.IdentityPublic `json:"retired_keys,omitempty"`
 	// SerialBeforeEntry is the last serial that was used before Entry got its identity, or 0 if that is unknown.
 	SerialBeforeEntry uint64 `json:"serial_before_entry,omitempty"`
 	// RelayCountBeforeEntry is Network.RelayCount at that time.
@@ -200,6 +203,7 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 			registry.FirstUnspreadIndex = cmp.Or(registry.FirstUnspreadIndex, desk.Index)
 		}
 	}
+	desk.retireKey(entry.Keys.Identity)
 	desk.WasRelayBeforeEntry, desk.IsRoleUnknown = desk.IsRelay(), false
 	desk.Entry, desk.Joined, desk.SerialBeforeEntry = &entry, nil, registry.Serial
 	desk.RelayCountBeforeEntry = registry.RelayCount

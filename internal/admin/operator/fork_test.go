@@ -12,7 +12,6 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/testutil/knownbug"
 )
 
 func TestRestoredRegistrySkipsAllSerialsOfACutOffHost(t *testing.T) {
@@ -241,10 +240,12 @@ func TestRotationAtAPartitionedSingleDirectoryUndoesNoRevocation(t *testing.T) {
 				t.Errorf("the partitioned host's roster %d replaces the standby's revocation", lost.Serial)
 			}
 		}
-		// Once most relays have the new key, any other roster is a thief's.
+		// Even once most relays have the new key, only the operator can declare that revocation a thief's.
 		status := newLinkedStatus(true, service.state.Load().newest.Serial)
 		status.NeighborRosterSerial = status.KnownRosterSerial
 		service.monitor.recordStatus(status)
+		checkError(t, revoking.CheckUpdate(f.requestRoster(service).Certificate()), "would undo a revocation")
+		checkNoError(t, f.ReplaceStolenSigningKey(f.GetOperatorKeyFile()))
 		checkNoError(t, revoking.CheckUpdate(f.requestRoster(service).Certificate()))
 	})
 }
@@ -290,7 +291,7 @@ func TestRepeatedFalseNoNetworkConfirmationsUndoNoRevocation(t *testing.T) {
 			registry.Serial = revoking.Serial
 			return nil
 		})))
-		knownbug.ExpectFailure(t, "no-network-fork-undoes-revocation", describeUndoneRevocation(revoking, f.requestRoster(service)))
+		checkNoError(t, describeUndoneRevocation(revoking, f.requestRoster(service)))
 	})
 }
 
@@ -301,7 +302,7 @@ func TestSecondRotationAtAPartitionedSingleDirectoryUndoesNoRevocation(t *testin
 		revoking := standby.publishRoster()
 		checkNoError(t, describeUndoneRevocation(revoking, f.requestRoster(service)))
 		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
-		knownbug.ExpectFailure(t, "no-network-fork-undoes-revocation", describeUndoneRevocation(revoking, f.requestRoster(service)))
+		checkNoError(t, describeUndoneRevocation(revoking, f.requestRoster(service)))
 	})
 }
 
@@ -315,7 +316,7 @@ func TestRecoveryAmongRevokedRelaysUndoesNoRevocation(t *testing.T) {
 		service.monitor.recordStatus(newLinkedStatus(true, 1))
 		_, err := restored.Recover(false)
 		checkNoError(t, err)
-		knownbug.ExpectFailure(t, "revoked-relays-confirm-recovery", describeUndoneRevocation(revoking, restored.requestRoster(service)))
+		checkNoError(t, describeUndoneRevocation(revoking, restored.requestRoster(service)))
 	})
 }
 

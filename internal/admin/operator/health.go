@@ -77,6 +77,8 @@ type Health struct {
 	SerialInForce uint64 `json:"serial_in_force"`
 	// KnownSerial is the newest roster of which the directory node has heard.
 	KnownSerial uint64 `json:"known_serial"`
+	// NeighborSerial is the newest that half of its outbound neighbors claim to have. They offer a pending roster only after the one in force.
+	NeighborSerial uint64 `json:"neighbor_serial"`
 
 	// FaultShare estimates the share of relays that are offline, unreachable or drop cells.
 	FaultShare           float64      `json:"fault_share"`
@@ -190,7 +192,7 @@ func (server *server) describeHealth() Health {
 	health, state := server.health.getHealth(), server.state.Load()
 	contact := server.monitor.getContact()
 	health.IsConnected, health.Revision = state.hasReachedNetwork && !contact.linkedSince.IsZero(), state.network.Revision
-	health.KnownSerial, health.AnsweredProbeCount = contact.knownSerial, contact.answeredProbeCount
+	health.KnownSerial, health.NeighborSerial, health.AnsweredProbeCount = contact.knownSerial, contact.claimedSerial, contact.answeredProbeCount
 	if !contact.provenAt.IsZero() {
 		health.ProofAge = time.Since(contact.provenAt)
 	}

@@ -172,7 +172,7 @@ func (operator *Operator) Readmit(names []string) (count int, err error) {
 		}
 		for _, desk := range desks {
 			if err == nil && isReadmissible(desk) {
-				desk.IsRevoked, desk.IsUnconfirmed = false, false
+				desk.IsRevoked, desk.IsUnconfirmed, registry.NeedsRoster = false, false, true
 				count++
 				// Another desk may have taken the address while this one was shut out.
 				if err = registry.checkAddressIsFree(desk.Entry.Address, desk); errors.Is(err, errAddressTaken) {

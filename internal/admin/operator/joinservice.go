@@ -127,7 +127,8 @@ func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic
 	caller, err := server.operator.checkIn(identity)
 	if errors.Is(err, errKeyRefused) {
 		contact := server.monitor.getContact()
-		return nil, &enrollment.Refusal{Reason: err.Error(), SerialInForce: min(contact.serialInForce, contact.spreadSerial)}
+		return nil, &enrollment.Refusal{Reason: err.Error(), SerialInForce: min(contact.serialInForce, contact.spreadSerial),
+			Revocations: server.state.Load().network.Revocations}
 	} else if err != nil {
 		return nil, err
 	}

@@ -136,7 +136,7 @@ func (server *server) listChanges(state *publication, isRosterWaiting bool) (err
 	view := server.monitor.getContact().chain
 	switch {
 	case view.epoch == nil || state.newest == nil:
-	case state.network.Listing.IsRecovered && server.isReadmitting(state):
+	case state.network.Listing.IsRecovered && (server.isReadmitting(state) || state.isUndoing(view)):
 	case view.isIndependent():
 		if err = server.proposeVersions(state, state.listingErr == nil); errors.Is(err, appointment.ErrNoQuorum) {
 			err = fmt.Errorf("%w; see \"treecast operator directories\"", err)
@@ -148,6 +148,18 @@ func (server *server) listChanges(state *publication, isRosterWaiting bool) (err
 	}
 	state.examinedHead, state.listingErr = view.listed, err
 	return err
+}
+
+// isUndoing reports whether the newest roster is a thief's, or lacks the quorum that a thief has shut out.
+// Only the recovery's rosters can bring those directories back, so they cannot list them.
+func (state *publication) isUndoing(view chainView) bool {
+	listedCount := 0
+	for _, member := range appointment.ListMembers(view.epoch) {
+		if _, isRelay := state.newest.RelayRank(member); isRelay {
+			listedCount++
+		}
+	}
+	return state.network.isStolen(state.newest) || state.network.IsRetiredKeyStolen && listedCount < view.epoch.GetTerm().GetQuorum()
 }
 
 // proposeVersions returns nil once a quorum has applied a version with all changes that were stored before the call.

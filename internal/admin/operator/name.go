@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
@@ -46,10 +47,25 @@ func (server *server) certifyName(caller *Desk, identity keys.IdentityPublic) ([
 		return nil, enrollment.NewRefusal("the operator has no name for a member with this key")
 	}
 	key := network.getSigner().Key
-	if previous := keys.NewSigningPrivate(network.PreviousSigningSeed); previous.Public() == inForce.GetSigningKey() {
-		key = previous
+	for _, seed := range network.listRetiredSeeds() {
+		if retired := keys.NewSigningPrivate(seed); retired.Public() == inForce.GetSigningKey() {
+			key = retired
+		}
 	}
 	return roster.CertifyName(key, caller.Index, identity, caller.Name)
+}
+
+func (network Network) listRetiredSeeds() [][keys.Size]byte {
+	return append(slices.Clone(network.EarlierSigningSeeds), network.PreviousSigningSeed)
+}
+
+// keepSigningSeed precedes a rotation. It drops the earlier keys that have signed none of the directory node's rosters.
+func (network *Network) keepSigningSeed(rosters []*roster.Roster) {
+	network.EarlierSigningSeeds = slices.DeleteFunc(network.listRetiredSeeds(), func(seed [keys.Size]byte) bool {
+		key := keys.NewSigningPrivate(seed).Public()
+		return !slices.ContainsFunc(rosters, func(stored *roster.Roster) bool { return stored.GetSigningKey() == key })
+	})
+	network.PreviousSigningSeed = network.SigningSeed
 }
 
 // findRosterInForce returns the newest roster, which may be nil, if no earlier one is known to be in force.

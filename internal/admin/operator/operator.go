@@ -88,6 +88,8 @@ type Operator struct {
 	loadedNetwork atomic.Pointer[Network]
 	// skippedRoster passes from ImportRoster to Recover. It is among the UnknownSerials of the newest roster, or nil.
 	skippedRoster atomic.Pointer[roster.Roster]
+	// forkedRoster does the same. It is older than the newest roster, and has a revocation or a member that the registry lacks.
+	forkedRoster atomic.Pointer[roster.Roster]
 	// followedEpoch is the latest in which the service's node has received checkpoints, or nil.
 	followedEpoch atomic.Pointer[chain.Epoch]
 }
@@ -248,6 +250,10 @@ func (operator *Operator) replaceSigningKey(operatorKeyFile string, isStolen boo
 	if err != nil {
 		return err
 	}
+	rosters, err := operator.listRosters()
+	if err != nil {
+		return err
+	}
 	return operator.update(func(registry *registry) error {
 		network := &registry.Network
 		if operatorKey.Public() != network.Operator {
@@ -266,9 +272,11 @@ func (operator *Operator) replaceSigningKey(operatorKeyFile string, isStolen boo
 		// A rotation between a restoration and Recover is a step after a break-in.
 		network.IsRetiredKeyStolen = isStolen || network.IsRestored || network.IsRetiredKeyStolen && network.Serial < network.MinSerial
 		if network.Serial >= network.MinSerial {
-			network.PreviousSigningSeed = network.SigningSeed
+			network.keepSigningSeed(rosters)
 		}
-		network.delegate(operatorKey, generation)
+		if network.delegate(operatorKey, generation); isStolen {
+			network.Revocations.ReplacedEnd = network.MinSerial
+		}
 		return nil
 	})
 }

@@ -12,7 +12,12 @@ import (
 func TestNameIsCertifiedForTheRosterInForce(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"signing key": func(f *fixture) { checkNoError(f.t, f.RotateSigningKey(f.GetOperatorKeyFile())) },
-		"desk key":    func(f *fixture) { f.joinAndCheckIn(f.rotate("0")) },
+		"two signing keys": func(f *fixture) {
+			checkNoError(f.t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+			f.publishRoster()
+			checkNoError(f.t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+		},
+		"desk key": func(f *fixture) { f.joinAndCheckIn(f.rotate("0")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeTime(t, func(t *testing.T, f *fixture) {

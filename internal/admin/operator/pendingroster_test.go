@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"treecast/client"
 	"treecast/internal/admin/rotation"
 	"treecast/internal/host/config"
+	"treecast/internal/host/desk"
 	"treecast/internal/host/store"
 )
 
@@ -41,5 +43,36 @@ func TestGrantTimeFollowsAPendingRoster(t *testing.T) {
 	checkNoError(t, err)
 	if latest := estimateNextActivation(pending, delay); latest.Before(now.Add(2*delay)) || latest.After(now.Add(2*delay+2*time.Minute)) {
 		t.Errorf("the next roster takes effect after %v; expected slightly more than %v", latest.Sub(now), 2*delay)
+	}
+}
+
+func TestRestoredNodeFindsTheRosterInForceInAnotherDataDirectory(t *testing.T) {
+	f := newFixture(t)
+	settings, err := config.Read(f.GetNodeConfigFile())
+	checkNoError(t, err)
+	settings.DataDir = "other"
+	checkNoError(t, desk.SaveSettings(f.GetNodeConfigFile(), settings))
+	inForce, err := f.findNewestRoster()
+	checkNoError(t, err)
+	checkNoError(t, store.NewRosterDirectory(f.getPath("directory/other"), settings.OperatorKey).WriteRoster(inForce))
+	f.publishChange()
+	restored := f.restoreBackup()
+	checkNoError(t, restored.restoreRosters())
+	rosters, err := restored.listRosters()
+	if checkNoError(t, err); len(rosters) != 2 || rosters[1].Serial != inForce.Serial {
+		t.Errorf("the restored node has %d rosters; expected the pending one and roster %d", len(rosters), inForce.Serial)
+	}
+}
+
+func TestRecoveryAwaitsAPendingRosterThatNeighborsHaveYetToOffer(t *testing.T) {
+	f := newFixture(t)
+	service, status := f.createServer(), newLinkedStatus(true, 1)
+	service.health.recordStatus(client.Status{IsReady: true})
+	for _, status.NeighborRosterSerial = range []uint64{1, 2} {
+		service.monitor.recordStatus(status)
+		service.pollRegistry()
+		if isPresent := f.HasPresentRoster(service.describeHealth()); isPresent != (status.NeighborRosterSerial == 1) {
+			t.Errorf("the neighbors have roster %d, and HasPresentRoster is %t", status.NeighborRosterSerial, isPresent)
+		}
 	}
 }

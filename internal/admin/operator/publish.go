@@ -146,8 +146,9 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			if registry.isPublished(newest) && !operator.areGrantsOutdated(newest) && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
 				return errUnchanged
 			}
-			activation := now.Add(chooseActivationDelay(activationDelay, activeCount))
-			header.ActivationRound = uint64(activation.UnixMilli())/uint64(header.Parameters.RoundMs) + 1
+			registry.recordRevocations(newest, members)
+			header.Revocations = registry.Revocations
+			registry.setActivation(&header, newest, now, chooseActivationDelay(activationDelay, activeCount))
 		}
 		if newest == nil || newest.Serial != registry.Serial {
 			registry.PublishedAt = time.Time{} // That roster was never written.
@@ -205,7 +206,7 @@ func (registry *registry) isPublished(newest *roster.Roster) bool {
 // startHeader returns the next roster's header with its serials and seed. newest and unknownSerials may be nil.
 func (registry *registry) startHeader(newest *roster.Roster, isIsolated bool, unknownSerials *roster.SerialRange) roster.Header {
 	// The seed is drawn here, after the keys are fixed, so no key can be chosen for its pools.
-	header := roster.Header{Serial: registry.allocateSerial(isIsolated), Seed: drawSeed()}
+	header := roster.Header{Serial: registry.allocateSerial(isIsolated), Seed: drawSeed(), Revocations: registry.Revocations}
 	// A new signing key skips serials, which the network may have used since the roster of the recovery.
 	if readmission := registry.Readmission; readmission.Serial == 0 {
 		registry.Readmission.ReplacedSerials = roster.SerialRange{}

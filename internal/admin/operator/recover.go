@@ -26,7 +26,9 @@ type Recovery struct {
 	Serial uint64
 	// IsAdopted: the registry now has the roster's members. Otherwise it keeps its own,
 	// and the roster's added members are revoked.
-	IsAdopted  bool
+	IsAdopted bool
+	// IsFork: the roster is older than the registry's, which has taken only its revocations and its added members.
+	IsFork     bool
 	AddedCount int
 	// UnnamedCount is the number of members that Identify has to name.
 	UnnamedCount int
@@ -37,6 +39,8 @@ type Recovery struct {
 	UnconfirmedNames []string
 	// RevokedNames are the active members of an adopted roster whose revocation the registry keeps.
 	RevokedNames []string
+	// ForkRevokedNames are the desks whose revocation the registry has taken from a fork.
+	ForkRevokedNames []string
 	// ReleasedNames are the desks that have lost their index, because the roster may list another desk there.
 	ReleasedNames []string
 	// ChangedOverrides are the changes by which the next roster keeps parameters of the merged one.
@@ -98,6 +102,10 @@ func (operator *Operator) ImportRoster(path string) error {
 		return nil
 	}
 	if newest != nil && isNewer(newest, imported) {
+		if !newest.Revocations.Covers(imported.Header) && !network.Revocations.Covers(imported.Header) || imported.MemberCount() > max(newest.MemberCount(), network.MemberCount) {
+			operator.forkedRoster.Store(imported)
+			return nil
+		}
 		return fmt.Errorf("%s has roster %d, but the directory node already has roster %d; "+
 			"expected the directory data/rosters of a member that is connected", path, imported.Serial, newest.Serial)
 	}
@@ -133,8 +141,14 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 	if err != nil {
 		return recovery, err
 	}
+	if forked := operator.forkedRoster.Swap(nil); forked != nil {
+		return operator.recoverFromFork(forked, newest)
+	}
 	skipped := operator.skippedRoster.Swap(nil)
 	err = operator.update(func(registry *registry) (err error) {
+		if isUndo {
+			registry.Revocations.ReplacedEnd = max(registry.Revocations.ReplacedEnd, registry.MinSerial)
+		}
 		isSuperseded := registry.Listing.IsSuperseded
 		if registry.Listing.markRecovered(); skipped != nil {
 			recovery, err = registry.mergeSkippedRoster(skipped, isUndo)
@@ -276,6 +290,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		}
 		recovery.AddedCount++
 	}
+	registry.Revocations = registry.Revocations.Merge(newest.Header)
 	if registry.NeedsRoster, registry.NeedsSerialGap = true, true; newest.Serial >= registry.Serial {
 		registry.Serial, registry.RosterDigest, registry.RelayCount = newest.Serial, digestRoster(newest), newest.RelayCount()
 	}
@@ -308,11 +323,16 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 	}
 	registry.RestoredRevision = registry.Revision
 	registry.recordUnconfirmedInvitations(desks)
+	recovery.describeMembers(registry, desks)
+	registry.AwaitsReadmittedRelays = !isAdopted && recovery.LacksRelays
+	return recovery, nil
+}
+
+// describeMembers takes all desks.
+func (recovery *Recovery) describeMembers(registry *registry, desks []*Desk) {
 	recovery.UnnamedCount, recovery.UnnamedRevocations = CountUnnamedMembers(desks), listUnnamedRevocations(desks)
 	_, relayCount := countMembers(registry.convertDesks(desks))
 	recovery.LacksRelays = relayCount < roster.MinRelayCount
-	registry.AwaitsReadmittedRelays = !isAdopted && recovery.LacksRelays
-	return recovery, nil
 }
 
 // addRecoveredDesk gives index to the desk that had joined with its key before the
@@ -337,6 +357,11 @@ func (registry *registry) addRecoveredDesk(newest *roster.Roster, index roster.I
 
 // adoptEntry gives desk the entry that the network has at its index.
 func (registry *registry) adoptEntry(desk *Desk, member roster.Member) error {
+	if desk.hasRetiredKey(member.Keys.Identity) {
+		desk.IsRevoked = desk.IsRevoked || member.IsRevoked
+		return nil
+	}
+	desk.retireKey(member.Keys.Identity)
 	// A revocation that was not published yet stays. If member is active and the desk unconfirmed, Readmit has followed.
 	hasSameKey := desk.Entry.Keys.Identity == member.Keys.Identity
 	desk.IsRevoked = member.IsRevoked || desk.IsNewlyRevoked || desk.IsRevoked && hasSameKey && !desk.IsUnconfirmed

@@ -48,8 +48,9 @@ type Network struct {
 	MinSerial   uint64            `json:"min_serial"`
 	// IsRangeShared: another key may sign these serials too, so the signing key must be replaced.
 	IsRangeShared bool `json:"range_shared,omitempty"`
-	// PreviousSigningSeed certifies names until the present key's first roster is in force.
-	PreviousSigningSeed [keys.Size]byte `json:"previous_signing_seed,omitzero"`
+	// PreviousSigningSeed and EarlierSigningSeeds certify names while a roster of their key is in force.
+	PreviousSigningSeed [keys.Size]byte   `json:"previous_signing_seed,omitzero"`
+	EarlierSigningSeeds [][keys.Size]byte `json:"earlier_signing_seeds,omitempty"`
 	// IsRetiredKeyStolen: unknown rosters below MinSerial are a thief's, and not those of a standby.
 	IsRetiredKeyStolen bool `json:"retired_key_stolen,omitempty"`
 	// Serial is the highest one used. It is stored before its roster is written, so
@@ -66,6 +67,8 @@ type Network struct {
 	NeedsRoster bool `json:"needs_roster,omitempty"`
 	// Listing has the versions by which the chain orders the changes.
 	Listing Listing `json:"listing,omitzero"`
+	// Revocations are those that the desks include.
+	Revocations roster.RevocationLog `json:"revocations,omitzero"`
 	// IsAlone: the operator has confirmed that no majority of the relays runs. The service clears it,
 	// and ignores it after AloneExpiry, because it may then come from a snapshot.
 	IsAlone     bool      `json:"alone,omitempty"`
@@ -84,6 +87,8 @@ type Network struct {
 	HeldGenerations []uint64 `json:"held_generations,omitempty"`
 	// Readmission describes the last Recover, if members refused the directory node then.
 	Readmission Readmission `json:"readmission,omitzero"`
+	// UndoActivation is when the last roster that followed a stolen key's takes effect.
+	UndoActivation time.Time `json:"undo_activation,omitzero"`
 	// AwaitsReadmittedRelays: an undo has left too few relays, and no later roster has spread. Readmitted ones
 	// know only the directory node's present key, so RotateDirectoryKey only sets IsDirectoryKeyDue.
 	AwaitsReadmittedRelays bool `json:"awaits_readmitted_relays,omitempty"`

@@ -85,6 +85,11 @@ func (operator *Operator) HasRoster(serial uint64) bool {
 	return newest != nil && newest.Serial >= serial
 }
 
+// HasPresentRoster reports whether the directory node is ready, and has stored every roster of which its neighbors have told it.
+func (operator *Operator) HasPresentRoster(health Health) bool {
+	return health.IsReady && health.IsConnected && operator.HasRoster(max(health.KnownSerial, health.NeighborSerial))
+}
+
 // findOwnRoster returns a copy in memory of the newest roster that network has signed or adopted, or nil.
 func (operator *Operator) findOwnRoster(network Network) (*roster.Roster, error) {
 	rosters, err := operator.listRosters()

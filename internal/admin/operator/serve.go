@@ -92,6 +92,11 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	if err := operator.repairRosterFile(state.newest); err != nil {
 		options.Logger.Warn("cannot repair the roster file", "error", err)
 	}
+	if state.network.IsRestored {
+		if err := operator.restoreRosters(); err != nil {
+			options.Logger.Warn("cannot copy the backup's rosters to data_dir", "error", err)
+		}
+	}
 	settings, err := config.Load(operator.GetNodeConfigFile())
 	if err != nil {
 		return err

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
+
+	"treecast/internal/format/roster"
 )
 
 func TestStolenKeyThatKeepsPublishingIsRetired(t *testing.T) {
@@ -62,5 +65,41 @@ func TestReadmitGivesNoAddressToTwoRelays(t *testing.T) {
 	checkNoError(t, err)
 	if next := restored.publishRoster(); !next.IsActive(1) || next.Member(1).IsRelay || !next.Member(2).IsRelay {
 		t.Errorf("the addresses are %v and %v; expected an active non-relay and a relay", next.Member(1).Address, next.Member(2).Address)
+	}
+}
+
+func TestNewKeyReplacesThePendingRosterOfAThief(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, thief *fixture) {
+		restored := thief.restoreBackup()
+		inForce, err := thief.findNewestRoster()
+		checkNoError(t, errors.Join(err, restored.ReplaceStolenSigningKey(thief.GetOperatorKeyFile())))
+		checkNoError(t, thief.Revoke([]string{"1"}))
+		pending, history := thief.publishChange(), roster.NewHistory(inForce, 1)
+		time.Sleep(smallNetworkActivationDelay / 4)
+		restored.recoverFrom(thief)
+		service := restored.createServer()
+		service.monitor.recordStatus(newLinkedStatus(true, pending.Serial))
+		service.pollRegistry()
+		checkNoError(t, errors.Join(history.Add(pending), history.Add(service.state.Load().newest)))
+		_, err = restored.Readmit(nil)
+		service.pollRegistry()
+		if checkNoError(t, errors.Join(err, history.Add(service.state.Load().newest))); !history.GetNewest().IsActive(2) {
+			t.Error("the readmitted desk is shut out until a further roster")
+		}
+	})
+}
+
+func TestRepeatedUndoOutgrowsARosterThatTheThiefHasAddedMeanwhile(t *testing.T) {
+	thief := newFixture(t)
+	restored := thief.restoreBackup()
+	checkNoError(t, restored.ReplaceStolenSigningKey(thief.GetOperatorKeyFile()))
+	_, err := restored.Recover(false)
+	checkNoError(t, errors.Join(err, thief.Revoke([]string{"0"})))
+	first, longer := restored.publishRoster(), thief.publishChange()
+	checkError(t, longer.CheckUpdate(first.Certificate()), "expected at least 6")
+	restored.recoverFrom(thief)
+	next := restored.publishRoster()
+	if checkNoError(t, longer.CheckUpdate(next.Certificate())); next.ActiveCount() != 5 || !next.IsActive(1) {
+		t.Errorf("%d members are active; expected the backup's 5", next.ActiveCount())
 	}
 }

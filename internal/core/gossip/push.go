@@ -70,7 +70,7 @@ func (gossip *Gossip) pushCopies(now clock.Instant, body *message.Message, copyC
 		if len(targets) == maxLinkCount || gossip.Uplink.IsNeededForCells(now.Local) {
 			break
 		}
-		if neighbor.canTakePush() && (source == nil || neighbor.peer != source.peer) {
+		if neighbor.canTakePush() && !gossip.mayServeRevokedMember(neighbor) && (source == nil || neighbor.peer != source.peer) {
 			targets = append(targets, neighbor)
 			gossip.Uplink.Spend(now.Local, gossip.getBodyCost(body))
 		}

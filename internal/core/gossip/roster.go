@@ -42,7 +42,7 @@ type rosterLink struct {
 	credit        int
 	renewCreditAt clock.Local
 	request       *wire.RosterRequest // unanswered
-	// offer is the neighbor's latest certificate, if it was newer than this node's.
+	// offer is the neighbor's latest certificate. One that is not newer than this node's may conflict with it.
 	offer   *roster.Certificate
 	retryAt clock.Local
 }
@@ -133,7 +133,7 @@ func (gossip *Gossip) exchangeRoster(now clock.Local, neighbor *link, frame *wir
 		gossip.handleChunk(now, neighbor, frame.RosterChunk)
 	}
 	offer := frame.RosterOffer
-	if offer == nil || offer.Serial <= gossip.Rosters.GetNewest().Serial {
+	if offer == nil || offer.Serial == gossip.Rosters.GetNewest().Serial {
 		return nil
 	}
 	certificate, err := roster.ParseCertificate(offer.Certificate, gossip.Roster.Operator())
@@ -141,16 +141,22 @@ func (gossip *Gossip) exchangeRoster(now clock.Local, neighbor *link, frame *wir
 		return errors.New("roster offer is not signed by the operator, or not newer than the link's last")
 	}
 	state.offer = certificate
-	gossip.Rosters.RecordCertificate(certificate)
+	if certificate.Serial > gossip.Rosters.GetNewest().Serial {
+		gossip.Rosters.RecordCertificate(certificate)
+	}
+	gossip.offerRoster(neighbor)
 	gossip.pullRoster(now)
 	return nil
 }
 
 func (gossip *Gossip) offerRoster(neighbor *link) {
 	state := &neighbor.roster
+	next := gossip.Rosters.FindSuccessor(neighbor.status.RosterSerial)
+	if state.offer != nil && gossip.mayServeRevokedMember(neighbor) {
+		next = gossip.Rosters.GetNewest() // It shows the neighbor that its roster is outdated.
+	}
 	// An offer that is still in the frame under construction is not replaced.
-	if next := gossip.Rosters.FindSuccessor(neighbor.status.RosterSerial); next != nil && next.Serial > state.offeredSerial &&
-		gossip.getFrame(neighbor).RosterOffer == nil {
+	if next != nil && next.Serial > state.offeredSerial && gossip.getFrame(neighbor).RosterOffer == nil {
 		state.offeredSerial, state.renewCreditAt = next.Serial, 0
 		neighbor.pending.RosterOffer = &wire.RosterOffer{Serial: next.Serial, Certificate: next.Certificate().Bytes()}
 	}
@@ -231,8 +237,8 @@ func (gossip *Gossip) isOwnRosterNewest() bool {
 		gossip.countLinks(func(l *link) bool { return l.isUniform && l.status.RosterSerial == serial }) >= max(gossip.dialer.getQuorum(), 1)
 }
 
-// findConflictingRoster returns nil unless a quorum of outbound neighbors offers newer rosters that this node
-// must refuse. Its own roster is then one of a lost host, which the restored registry never saw.
+// findConflictingRoster returns nil unless a quorum of outbound neighbors offers rosters that conflict
+// with this node's. Its own roster is then one of a lost host, which the restored registry never saw.
 func (gossip *Gossip) findConflictingRoster() (first *roster.Certificate) {
 	newest, count := gossip.Rosters.GetNewest(), 0
 	for _, neighbor := range gossip.links {
@@ -248,12 +254,25 @@ func (gossip *Gossip) findConflictingRoster() (first *roster.Certificate) {
 	return first
 }
 
+// mayServeRevokedMember reports whether neighbor has a newer roster that is not known to include this node's revocations.
+// It would pass messages on to the revoked members, and never takes a roster with a lower serial.
+func (gossip *Gossip) mayServeRevokedMember(neighbor *link) bool {
+	newest, offer := gossip.Rosters.GetNewest(), neighbor.roster.offer
+	if offer == nil {
+		return neighbor.status.RosterSerial > newest.Serial && len(newest.Revocations.IDs) > 0
+	}
+	return offer.Serial > newest.Serial && !offer.Revocations.Covers(newest.Header)
+}
+
 // hasQuorumForOwnRoster reports whether a quorum of outbound neighbors has named a serial, and has no newer roster.
 func (gossip *Gossip) hasQuorumForOwnRoster() bool {
-	serial := gossip.Rosters.GetNewest().Serial
+	serial, minSerial := gossip.Rosters.GetNewest().Serial, uint64(1)
+	if conflicting := gossip.Rosters.GetConflicting(); conflicting != nil && conflicting.Serial < serial {
+		minSerial = serial // The offer of a neighbor with a lower serial follows its first status.
+	}
 	return gossip.countLinks(func(l *link) bool {
 		state := &l.roster
-		return l.isOutbound && l.status.RosterSerial != 0 && l.status.RosterSerial <= serial && (state.offer == nil || state.offer.Serial <= serial)
+		return l.isOutbound && l.status.RosterSerial >= minSerial && l.status.RosterSerial <= serial && (state.offer == nil || state.offer.Serial <= serial)
 	}) >= gossip.dialer.getQuorum()
 }
 

@@ -1,10 +1,12 @@
 package gossip
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/testutil/rostertest"
@@ -165,5 +167,27 @@ func TestNeighborThatClosesEachLinkKeepsNoWithheldRosterInForce(t *testing.T) {
 			t.Fatalf("IsStale is %t during download %d from the same neighbor", round != 0, round)
 		}
 		n.closeLink(withholder.id)
+	}
+}
+
+func TestOutdatedRosterWithAHigherSerialGetsNoMessagesAndBecomesStale(t *testing.T) {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	revoking := rostertest.SignUpdate(t, other.Operator, other.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.Revocations = header.Revocations.AddRevocation([]keys.IdentityPublic{{1}})
+		return members
+	})
+	outdated := rostertest.SignUpdate(t, other.Operator, rostertest.SignUpdate(t, other.Operator, other.Roster, nil), nil)
+	n.run(2 * redialDelay)
+	for index, holder := range n.peers {
+		held := map[bool]*roster.Roster{true: outdated, false: revoking}[index == 0]
+		holder.Roster, holder.Rosters = held, roster.NewHistory(held, roster.Index(index))
+	}
+	n.run(2 * redialDelay)
+	chain := n.signChain(1)
+	n.release(n.peers[1], chain...)
+	n.run(5 * time.Second)
+	n.assertLogs(n.peers[1:], chain...)
+	if target := n.peers[0]; target.log.End() > 0 || !errors.Is(target.Rosters.GetRefusal(), roster.ErrRevocationUndone) {
+		t.Errorf("peer 0 has %d messages, and its refusal is %v", target.log.End(), target.Rosters.GetRefusal())
 	}
 }

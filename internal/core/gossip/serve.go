@@ -106,6 +106,9 @@ func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int
 	if len(s.requests) == 0 || gossip.isRosterOutdated {
 		return 0
 	}
+	if gossip.mayServeRevokedMember(neighbor) {
+		return 0
+	}
 	for ; count < min(len(s.requests), maxCount); count++ {
 		next := s.requests[count]
 		if next.entry != nil && s.liveAllowance < 1 || next.entry == nil && neighbor.work.missCount >= maxMissCount {

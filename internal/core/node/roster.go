@@ -123,7 +123,7 @@ func (node *Node) GetConflictingRoster() *roster.Certificate { return node.roste
 
 // RestoreConflictingRoster takes the result of GetConflictingRoster from before a restart.
 func (node *Node) RestoreConflictingRoster(certificate *roster.Certificate) {
-	if certificate != nil && node.rosters.GetNewest().ConflictsWith(certificate) {
+	if certificate != nil && (node.roster.ConflictsWith(certificate) || node.rosters.GetNewest().ConflictsWith(certificate)) {
 		node.rosters.SetConflicting(certificate)
 	}
 }

@@ -23,7 +23,7 @@ type History struct {
 	refusedSerial uint64
 	// unsupported is the newest known roster that only a later release can use, or nil.
 	unsupported *Certificate
-	// conflicting is a newer roster that most neighbors hold, and that CheckUpdate refuses, or nil.
+	// conflicting is a roster that most neighbors hold, and that conflicts with current or pending, or nil.
 	conflicting *Certificate
 	// maxInapplicableSerial is the highest serial among the certificates that CheckUpdate has refused.
 	maxInapplicableSerial uint64
@@ -109,9 +109,6 @@ func (history *History) Add(next *Roster) error {
 		return err
 	}
 	history.pending = next
-	if history.conflicting != nil && !next.ConflictsWith(history.conflicting) {
-		history.conflicting = nil
-	}
 	if history.missing.Serial <= next.Serial {
 		history.missing = nil
 	}
@@ -128,6 +125,9 @@ func (history *History) Activate(now clock.Network) *Roster {
 		return nil
 	}
 	history.previous, history.current, history.pending = history.current, history.pending, nil
+	if history.conflicting != nil && !history.current.ConflictsWith(history.conflicting) {
+		history.conflicting = nil
+	}
 	return history.current
 }
 
@@ -137,9 +137,12 @@ func (history *History) SetMissingUnused(isUnused bool) {
 	history.isMissingUnused = isUnused && history.refused == nil && history.GetUpgradeError() == nil
 }
 
-// SetConflicting records a newer roster that most neighbors hold and that CheckUpdate refuses, or nil for none.
-// A later one does not postpone the staleness.
+// SetConflicting records a roster that most neighbors hold and that conflicts with the newest, or nil for none.
+// A later one does not postpone the staleness, and a pending roster ends it only at its activation.
 func (history *History) SetConflicting(certificate *Certificate) {
+	if certificate == nil && history.pending != nil && history.conflicting != nil && history.current.ConflictsWith(history.conflicting) {
+		return
+	}
 	if certificate == nil || history.conflicting == nil || certificate.GetActivation() < history.conflicting.GetActivation() {
 		history.conflicting = certificate
 	}
@@ -193,7 +196,7 @@ func (history *History) GetUpgradeError() error {
 // GetRefusal returns why this member cannot use the newest roster that it has seen, or nil.
 func (history *History) GetRefusal() error {
 	if history.refusal == nil && history.conflicting != nil {
-		return history.GetNewest().CheckUpdate(history.conflicting)
+		return history.GetNewest().checkConflict(history.conflicting)
 	}
 	return history.refusal
 }

@@ -55,6 +55,8 @@ type Header struct {
 	UnknownSerials SerialRange
 	// PreviousSerial is the serial before the first roster of a new signing key. It is 0 in other rosters, and after a recovery.
 	PreviousSerial uint64
+	// Revocations are those that this roster includes. It replaces no roster that has another.
+	Revocations RevocationLog
 	// UnknownFields are the extension fields that this build skips.
 	UnknownFields []extension.Field
 	// treeRates follows from the members.

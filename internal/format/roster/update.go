@@ -36,6 +36,9 @@ func (roster *Roster) CheckUpdate(next *Certificate) error {
 		return fmt.Errorf("the update was recovered from roster %d, and would undo roster %d; "+
 			"the operator must run recover again with this node's rosters", next.UnknownSerials.Start-1, roster.Serial)
 	}
+	if !next.Revocations.Covers(roster.Header) {
+		return newUndoneRevocationError(next.Serial, roster.Serial)
+	}
 	err := CheckParameterChange(roster.Parameters, next.Parameters)
 	if err == nil && next.memberCount < roster.MemberCount() {
 		err = fmt.Errorf("the update has %d members; expected at least %d, because %w", next.memberCount, roster.MemberCount(), ErrFewerMembers)
@@ -43,9 +46,24 @@ func (roster *Roster) CheckUpdate(next *Certificate) error {
 	return err
 }
 
-// ConflictsWith reports whether next is newer than roster, and CheckUpdate refuses it.
-func (roster *Roster) ConflictsWith(next *Certificate) bool {
-	return next.Serial > roster.Serial && roster.CheckUpdate(next) != nil
+// ConflictsWith reports whether neither roster can replace the other.
+func (roster *Roster) ConflictsWith(other *Certificate) bool {
+	return roster.checkConflict(other) != nil
+}
+
+func (roster *Roster) checkConflict(other *Certificate) error {
+	switch {
+	case other.Serial > roster.Serial:
+		return roster.CheckUpdate(other)
+	case !roster.Revocations.Covers(other.Header):
+		return newUndoneRevocationError(roster.Serial, other.Serial)
+	}
+	return nil
+}
+
+func newUndoneRevocationError(outdatedSerial, revokingSerial uint64) error {
+	return fmt.Errorf("roster %d %w in roster %d; the operator must run recover --roster with this node's rosters",
+		outdatedSerial, ErrRevocationUndone, revokingSerial)
 }
 
 // CheckParameterChange returns an error if from and to differ in a fixed parameter.

@@ -37,9 +37,9 @@ func (command *backupCommand) Run(state *operator.Operator) error {
 }
 
 type recoverCommand struct {
-	Roster    string `placeholder:"PATH" xor:"roster" help:"A copy of the directory data/rosters of a connected member that you trust, or of its newest file. Needed if members refuse the directory node, as they do if its key is older than theirs."`
+	Roster    string `placeholder:"PATH" xor:"roster" help:"A copy of the directory data/rosters of a connected member that you trust, or of its newest file. Needed if members refuse the directory node, as they do if its key is older than theirs, or a roster that lacks one of their revocations."`
 	Undo      bool   `xor:"undo" help:"Undo the roster even if its signing key is newer than the backup. Use it if that key was stolen."`
-	NoNetwork bool   `xor:"roster,undo" help:"Confirm that the network has never started, or that so many relays are gone for good that the service proves no majority, which can be so from 40% on. The service then publishes and admits desks without having reached a majority, as far as the directories list its changes. If your own node is the only directory, and a member has a newer roster than this state, this can split the network and undo revocations."`
+	NoNetwork bool   `xor:"roster,undo" help:"Confirm that the network has never started, or that so many relays are gone for good that the service proves no majority, which can be so from 40% on. The service then publishes and admits desks without having reached a majority, as far as the directories list its changes. If a member has a newer roster than this state, this can split the network."`
 }
 
 func (command *recoverCommand) Run(state *operator.Operator) (err error) {
@@ -85,13 +85,13 @@ func waitForPresentRoster(state *operator.Operator) error {
 	defer cancel()
 	for {
 		health, err := state.FetchHealth()
-		if err == nil && health.IsReady && health.IsConnected && state.HasRoster(health.KnownSerial) {
+		if err == nil && state.HasPresentRoster(health) {
 			return nil
 		}
 		if wait.Sleep(ctx, time.Second) != nil {
 			return errors.Join(err, errors.New("the directory node is not ready, so its roster may be obsolete, and "+
 				"nothing was changed. If it is still catching up, repeat the command later. If its key, or those of the relays, were "+
-				"replaced since the backup, get the directory data/rosters from a connected member, "+
+				"replaced since the backup, or if it warns roster_refused, get the directory data/rosters from a connected member, "+
 				"and pass it as --roster. If half of the relays are gone for good, do the same, and then run recover --no-network"))
 		}
 	}
@@ -101,6 +101,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	switch {
 	case recovery.Serial == 0:
 		fmt.Println("No roster is known that is newer than the backup.")
+	case recovery.IsFork:
+		fmt.Printf("Merged the revocations of roster %d, and its %d further members. %s\n", recovery.Serial, recovery.AddedCount, publicationNote)
 	case recovery.IsAdopted:
 		fmt.Printf("Adopted the members of roster %d, %d of them new.\n", recovery.Serial, recovery.AddedCount)
 	default:
@@ -130,6 +132,7 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 		"    \"treecast operator readmit\" restores their earlier keys:", recovery.UnconfirmedNames)
 	printNames("The roster lists these desks, but this state has revoked them, so the next roster shuts them out.\n"+
 		"    If one has returned since its revocation, run \"treecast operator rotate\" for it again:", recovery.RevokedNames)
+	printNames("The roster revokes these desks, and so does the next one. To let one return, run \"treecast operator rotate\":", recovery.ForkRevokedNames)
 	printNames("The roster has another key at the index of these desks, which may be another desk's.\n"+
 		"    Name each with \"treecast operator identify\" if it is a member, and otherwise invite it again:", recovery.ReleasedNames)
 	printNames("These members joined and were revoked since the backup. Before you import a list, name each with\n"+

@@ -77,6 +77,11 @@ func fetchRosterAsMember(ctx context.Context, settings config.Node, knownSerial 
 		return err
 	}
 	response, err := service.CheckIn(ctx)
+	if refusal, isRefused := errors.AsType[*enrollment.Refusal](err); isRefused && refusal.SerialInForce != 0 {
+		if stored := findNewestRoster(mapStoredRosters(settings)); stored != nil && !refusal.Revocations.Covers(stored.Header) {
+			return fmt.Errorf("the service refuses this desk's key, but its registry lacks changes of roster %d", stored.Serial)
+		}
+	}
 	if err == nil && response.Reason != "" {
 		return errors.New(response.Reason)
 	}

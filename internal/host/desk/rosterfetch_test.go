@@ -67,14 +67,10 @@ func checkRosterFileIsReplaced(t *testing.T, settings config.Node, expected *ros
 // startRosterService has a roster that has not spread.
 func startRosterService(t *testing.T) (config.Node, *roster.Roster) {
 	settings, signer, next := newMemberSettings(t)
-	certificate, err := enrollment.NewServiceCertificate(signer, netip.MustParseAddr("127.0.0.1"))
-	if err != nil {
-		t.Fatal(err)
-	}
 	// The roster is published after the first check-in.
 	serials := make(chan uint64, 1)
 	serials <- 1
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	settings.JoinAddress = startService(t, signer, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == enrollment.PathRoster {
 			_, _ = writer.Write(next.Bytes())
 			return
@@ -82,12 +78,20 @@ func startRosterService(t *testing.T) (config.Node, *roster.Roster) {
 		serial := <-serials
 		_ = json.NewEncoder(writer).Encode(enrollment.CheckInResponse{IsListed: true, Serial: serial, HasSpread: serial == 1})
 		serials <- next.Serial
-	}))
+	})
+	return settings, next
+}
+
+func startService(t *testing.T, signer roster.Signer, handler http.HandlerFunc) (address string) {
+	certificate, err := enrollment.NewServiceCertificate(signer, netip.MustParseAddr("127.0.0.1"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewUnstartedServer(handler)
 	server.Listener = tls.NewListener(server.Listener, enrollment.NewServerConfig(func() *tls.Certificate { return &certificate }))
 	server.Start()
 	t.Cleanup(server.Close)
-	settings.JoinAddress = server.Listener.Addr().String()
-	return settings, next
+	return server.Listener.Addr().String()
 }
 
 func TestNodeFetchesNoRosterThatHasNotSpread(t *testing.T) {
@@ -107,4 +111,27 @@ func TestStaleNodeFetchesTheRosterFromTheService(t *testing.T) {
 	checkRosterFileIsReplaced(t, settings, next, func(ctx context.Context) {
 		fetchMissingRosters(ctx, settings, func() node.Status { return status }, slog.New(slog.DiscardHandler), checkInHandlers{})
 	})
+}
+
+func TestRefusalOfARegistryWithoutTheDesksRevocationsDoesNotCount(t *testing.T) {
+	settings, signer, next := newMemberSettings(t)
+	header, members := next.Header, make([]roster.Member, next.MemberCount())
+	for index := range members {
+		members[index] = next.Member(roster.Index(index))
+	}
+	header.Revocations = header.Revocations.AddRevocation([]keys.IdentityPublic{{1}})
+	revoking, err := signer.Sign(header, members)
+	if err != nil || os.WriteFile(settings.RosterFile, revoking.Bytes(), 0o600) != nil {
+		t.Fatal("cannot store the roster", err)
+	}
+	for _, log := range []roster.RevocationLog{{}, header.Revocations} {
+		settings.JoinAddress = startService(t, signer, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusForbidden)
+			_ = json.NewEncoder(writer).Encode(enrollment.Refusal{Reason: "revoked", SerialInForce: 5, Revocations: log})
+		})
+		err := fetchRosterAsMember(t.Context(), settings, revoking.Serial)
+		if errors.As(err, new(*enrollment.Refusal)) != (len(log.IDs) > 0) {
+			t.Errorf("with %d revocations at the service, the error is %#v", len(log.IDs), err)
+		}
+	}
 }

@@ -14,7 +14,7 @@ import (
 // The operator's host can be lost after a roster with new members has reached only a few nodes. All rosters of the
 // restored registry are then shorter than theirs. A running node cannot drop indexes, so it reopens with the network's roster.
 
-// shorterRosterError wraps roster.ErrFewerMembers for the service's roster.
+// shorterRosterError wraps roster.ErrFewerMembers for the service's roster, or roster.ErrRevocationUndone for roster_file.
 type shorterRosterError struct {
 	error
 	newest       *roster.Roster
@@ -49,7 +49,8 @@ func waitForShorterRosterFile(ctx context.Context, settings config.Node, getStat
 		if err == nil {
 			err = checkConflict(stored, present)
 		}
-		if errors.Is(err, roster.ErrFewerMembers) {
+		// The registry has this node's revocations too, and can publish them only from the network's roster.
+		if errors.Is(err, roster.ErrFewerMembers) || errors.Is(err, roster.ErrRevocationUndone) {
 			if shorter := (&shorterRosterError{err, present, stored.Serial}); shorter.isConfirmedBy(status) {
 				return shorter
 			}

@@ -1,0 +1,108 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
+)
+
+// Members refuse a roster whose roster.RevocationLog lacks a revocation of their own roster. The registry
+// adds another roster's log to its own only together with that roster's revocations.
+
+// recordRevocations adds the keys of newest that members lacks to the log. The directory
+// node's key is exempt, because members refuse that node if it has an earlier one.
+func (network *Network) recordRevocations(newest *roster.Roster, members []roster.Member) {
+	var identities []keys.IdentityPublic
+	for index := directoryIndex + 1; newest.Contains(index); index++ {
+		if listed := newest.Member(index); !listed.IsRevoked && (members[index].IsRevoked || members[index].Keys.Identity != listed.Keys.Identity) {
+			identities = append(identities, listed.Keys.Identity)
+		}
+	}
+	network.Revocations = network.Revocations.AddRevocation(identities)
+}
+
+// isStolen reports whether the operator has declared the key of signed stolen.
+func (network Network) isStolen(signed *roster.Roster) bool {
+	return signed.Serial < network.Revocations.ReplacedEnd
+}
+
+// retireKey precedes a change of the desk's Entry to one with the identity next.
+func (desk *Desk) retireKey(next keys.IdentityPublic) {
+	if desk.Entry != nil && desk.Entry.Keys.Identity != next && !desk.isDirectory() {
+		desk.RetiredKeys = append(desk.RetiredKeys, desk.Entry.Keys.Identity)
+	}
+}
+
+func (desk *Desk) hasRetiredKey(identity keys.IdentityPublic) bool {
+	return slices.Contains(desk.RetiredKeys, identity)
+}
+
+// recoverFromFork leaves a restored registry restored, because the network may have later rosters than forked.
+func (operator *Operator) recoverFromFork(forked, newest *roster.Roster) (recovery Recovery, err error) {
+	err = operator.update(func(registry *registry) (err error) {
+		if registry.lacksRoster(newest) {
+			return fmt.Errorf("the directory node has roster %d, which the registry lacks; run the command without --roster first", newest.Serial)
+		}
+		if registry.isStolen(forked) {
+			recovery, registry.NeedsRoster = Recovery{Serial: forked.Serial, AddedCount: forked.MemberCount() - registry.MemberCount}, true
+			err = registry.addSpareEntries(max(minSpareCount, 2*recovery.AddedCount), forked.Serial)
+		} else {
+			recovery, err = registry.mergeForkedRoster(forked)
+		}
+		if err != nil {
+			return err
+		}
+		// The relays and the directories may all be those of forked, which refuse this registry's rosters.
+		registry.Readmission = Readmission{Serial: registry.Serial, IsAdopted: recovery.IsFork}
+		registry.Listing.markRecovered()
+		listedKey := forked.Member(directoryIndex).Keys.Identity
+		recovery.IsDirectoryShutOut = listedKey != newest.Member(directoryIndex).Keys.Identity
+		if claimant, err := registry.findClaimant(listedKey[:]); err != nil || claimant != nil {
+			return err
+		}
+		return operator.replaceDirectoryKey(registry) // The other copy has retired the present one.
+	})
+	return recovery, err
+}
+
+// mergeForkedRoster applies the revocations and the further members of forked, which
+// another copy of the registry has signed with a lower serial than that of the newest roster.
+func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, error) {
+	recovery := Recovery{Serial: forked.Serial, IsFork: true, ChangedOverrides: registry.mergeParameters(forked, false)}
+	firstAdded := roster.Index(registry.MemberCount)
+	for ; registry.MemberCount < forked.MemberCount(); registry.MemberCount++ {
+		if err := registry.addRecoveredDesk(forked, roster.Index(registry.MemberCount), true); err != nil {
+			return recovery, err
+		}
+		recovery.AddedCount++
+	}
+	desks, err := registry.listDesks()
+	for _, desk := range desks {
+		if desk.Entry == nil || desk.isDirectory() || !forked.Contains(desk.Index) {
+			continue
+		}
+		switch member := forked.Member(desk.Index); {
+		case desk.Index >= firstAdded:
+			err = errors.Join(err, registry.adoptEntry(desk, member))
+		case desk.IsRevoked:
+			continue
+		case member.Keys.Identity == desk.Entry.Keys.Identity:
+			if desk.IsRevoked = member.IsRevoked; desk.IsRevoked {
+				desk.cancelInvitations()
+				recovery.ForkRevokedNames = append(recovery.ForkRevokedNames, desk.Name)
+			}
+		case !desk.hasRetiredKey(member.Keys.Identity) && desk.SerialBeforeEntry <= forked.Serial:
+			// The other copy has replaced the desk's key, or given its index to another desk.
+			desk.IsRevoked, desk.IsUnconfirmed = true, true
+			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
+		}
+		err = errors.Join(err, registry.putDesk(desk))
+	}
+	registry.Revocations = registry.Revocations.Merge(forked.Header)
+	registry.recordCancellation(true)
+	recovery.describeMembers(registry, desks)
+	return recovery, err
+}

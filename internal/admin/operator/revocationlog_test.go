@@ -1,0 +1,75 @@
+package operator
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"treecast/internal/admin/enrollment"
+)
+
+func TestOutdatedRegistryMergesARosterWithALowerSerial(t *testing.T) {
+	f := newFixture(t)
+	f.admit("spare")
+	f.admit("second spare")
+	f.publishRoster()
+	restored := f.restoreBackup()
+	f.admit("North")
+	checkNoError(t, f.Revoke([]string{"0", "1"}))
+	f.joinAndCheckIn(f.rotate("1"))
+	held := f.publishRoster()
+
+	_, err := restored.Recover(false)
+	checkNoError(t, err)
+	ownKey := restored.joinAndCheckIn(restored.rotate("2")).Keys.Identity
+	outdated := restored.publishRoster()
+	checkError(t, held.CheckUpdate(outdated.Certificate()), "would undo a revocation")
+	recovery := restored.recoverFrom(f)
+	if !slices.Equal(recovery.ForkRevokedNames, []string{"0"}) || !slices.Equal(recovery.UnconfirmedNames, []string{"1"}) || recovery.UnnamedCount != 1 {
+		t.Errorf("the recovery is %+v", recovery)
+	}
+	merged := restored.publishRoster()
+	checkNoError(t, errors.Join(held.CheckUpdate(merged.Certificate()), outdated.CheckUpdate(merged.Certificate())))
+	if merged.IsActive(1) || merged.IsActive(2) || merged.Member(3).Keys.Identity != ownKey || !merged.IsActive(3) || merged.Member(7) != held.Member(7) {
+		t.Errorf("the merged roster has %d active members, and lacks a change of one copy", merged.ActiveCount())
+	}
+}
+
+func TestRepeatedRevocationEndsTheRefusal(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	checkNoError(t, f.Revoke([]string{"0"}))
+	lost := f.publishRoster()
+	_, err := restored.Recover(false)
+	checkNoError(t, err)
+	checkError(t, lost.CheckUpdate(restored.publishRoster().Certificate()), "would undo a revocation")
+	checkNoError(t, restored.Revoke([]string{"0"}))
+	checkNoError(t, lost.CheckUpdate(restored.publishRoster().Certificate()))
+}
+
+func TestAdoptedRosterRestoresNoReplacedKey(t *testing.T) {
+	f := newFixture(t)
+	standby := f.restoreBackup()
+	checkNoError(t, f.Revoke([]string{"0"}))
+	newKey := f.joinAndCheckIn(f.rotate("0")).Keys.Identity
+	replacing := f.publishRoster()
+	_, err := standby.Recover(false)
+	checkNoError(t, err)
+	adopted := standby.publishRoster()
+	f.recoverFrom(standby)
+	next := f.publishRoster()
+	checkNoError(t, errors.Join(replacing.CheckUpdate(next.Certificate()), adopted.CheckUpdate(next.Certificate())))
+	if next.Member(1).Keys.Identity != newKey {
+		t.Error("the recovery has listed the revoked key again")
+	}
+}
+
+func TestRefusalOfAKeyNamesTheRegistrysRevocations(t *testing.T) {
+	f := newFixture(t)
+	checkNoError(t, f.Revoke([]string{"0"}))
+	revoking := f.publishRoster()
+	_, err := f.createServer().serveCheckIn(nil, drawSeed())
+	if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); !isRefusal || len(refusal.Revocations.IDs) != 1 || !refusal.Revocations.Covers(revoking.Header) {
+		t.Errorf("the error is %#v; expected a refusal with one revocation", err)
+	}
+}

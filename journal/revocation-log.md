@@ -1,0 +1,25 @@
+# Keeping revocations across copies of the operator's state
+
+**Problem.** Members took any roster with a higher serial. Four fixes tried to keep an outdated host from signing one, and each left
+[a case](bugs/no-network-fork-undoes-revocation.md), because [that host cannot always know](bugs/revoked-relays-confirm-recovery.md) that it is outdated.
+
+**Decision.** The member checks, because it holds the revocation. Each roster [lists IDs of the latest revocations](../docs/membership.md#revocations), and replaces only a roster whose IDs it has.
+The operator's `--stolen` and `--undo` exempt the serials of the retired keys.
+
+| Option | Result |
+|---|---|
+| Compare the entries | Not built. It needs no list, but misses a key that was revoked and then replaced, and a node would have to download each roster that it refuses |
+| A hash chain of all rosters | Not built. A desk that was away cannot verify it, and every lost roster would strand its holders, even without a revocation |
+| One ID per key | Not built. Revoking half of the relays would evict the whole list |
+| A random ID per roster | Not built. With a hash of the keys, repeating a lost `revoke` on the standby is enough |
+| Only refuse the roster | Built. The relay that held the outdated one served the revoked desk |
+| Also pass that relay no tips | Built. It still got them as a leaf of the senders' trees. So its neighbors now offer it their lower roster, which makes it stale |
+| End that state when the merged roster arrives | Built. The revoked desk read a tip while that roster was pending, so the state lasts until the activation |
+
+The merge showed one more hole: adopting another copy's roster listed a key again that this registry had revoked and replaced. Each desk's record now keeps its retired keys.
+
+**Limit.** The list has 32 IDs, and an older one counts as included. So a copy that has signed 32 more revoking rosters than the network is accepted. While it is cut off, each of those `revoke`
+commands fails, unless the operator has confirmed that no network runs.
+
+**Cost.** A roster grows by up to 144 bytes. A desk that alone got a lost host's revocation or change of key sends nothing until the operator repeats or merges it; it used to drop that revocation silently.
+A host that was cut off and revoked a desk needs `recover --roster`, where `recover` was enough. No path of a tip has changed among nodes with one history, so nothing was simulated.

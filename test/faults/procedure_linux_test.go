@@ -1,0 +1,212 @@
+package faults
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"treecast/client"
+	"treecast/internal/admin/operator"
+	"treecast/internal/host/config"
+	"treecast/internal/testutil/networktest"
+)
+
+// pendingDelay exceeds the time that the commands of each procedure take.
+const pendingDelay = 45 * second
+
+// Each procedure of docs/operator.md works under load, while a roster is pending.
+func TestDocumentedProceduresRestoreTheNetwork(t *testing.T) {
+	spec := Spec{Relays: 7, Desks: 1, HasOperator: true}
+	networktest.RunScenarios(t, []Scenario{
+		{Name: "NoTipIsAccepted", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, Run: replaceLostDirectories},
+		{Name: "BackupOfTheSingleDirectory", Spec: spec, IsLong: true, Run: restoreBackup(1, false)},
+		{Name: "BackupWithFourDirectories", Spec: spec, IsLong: true, Run: restoreBackup(4, false)},
+		{Name: "BackupWithAnotherDataDirectory", Spec: spec, IsLong: true, Run: restoreBackup(4, true)},
+		{Name: "BreakInAtTheSingleDirectory", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(1)},
+		{Name: "BreakInWithFourDirectories", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(4)},
+		{Name: "BreakInThatHasReplacedAllRelays", Spec: Spec{Relays: 4, HasOperator: true}, IsLong: true, Run: readmitAllRelays},
+		{Name: "Snapshot", Spec: spec, IsLong: true, Run: restoreSnapshot},
+		{Name: "HalfOfTheRelaysAreGone", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, IsLong: true, Run: revokeLostHalf},
+		{Name: "RollingRestart", Spec: spec, IsLong: true, Run: restartEveryNode},
+	})
+}
+
+// startProcedure appoints the operator's node and the first relays as directories. The last two nodes then send tips.
+func startProcedure(nodes Group, directoryCount int) {
+	network := nodes[0].Network
+	if directoryCount > 1 {
+		network.AppointDirectories(append(Group{network.Operator}, nodes[:directoryCount-1]...))
+	}
+	network.WaitForNewestRoster(nodes...)
+	network.SetActivationDelay(pendingDelay)
+	network.Operator.Restart()
+	senders := nodes[len(nodes)-2:]
+	senders.Broadcast(single)
+	senders.StartLoad(1, single)
+	senders.StartLoad(2, feed)
+}
+
+// publishPendingRoster returns once the relays have that roster.
+func publishPendingRoster(network *Network, arguments ...string) (serial uint64) {
+	network.Helper()
+	earlierSerial := network.GetHealth().PublishedSerial
+	network.RunOperator(arguments...)
+	return network.WaitForHealth("the roster has spread", func(health operator.Health) bool {
+		return health.PublishedSerial > earlierSerial && health.HasSpread
+	}).PublishedSerial
+}
+
+func checkIsPending(desk *Node, serial uint64) {
+	desk.Network.Helper()
+	desk.Network.Check(getSerial(desk) < serial, "roster %d took effect before the last step", serial)
+}
+
+// finishProcedure waits for all rosters, and for a tip that each of members sends under the last one.
+func finishProcedure(members Group) {
+	network := members[0].Network
+	network.Helper()
+	network.WaitForHealth("all changes are in force", func(health operator.Health) bool {
+		return !health.HasUnpublishedChanges && health.SerialInForce == health.PublishedSerial
+	})
+	network.WaitForNewestRoster(members...)
+	members.Broadcast(single)
+	network.StopLoads()
+}
+
+func replaceLostDirectories(network *Network, nodes Group) {
+	startProcedure(nodes, 4)
+	serial := publishPendingRoster(network, "set", "max_broadcast_rate=400")
+	nodes[:2].Kill()
+	stalled := nodes[3].Store(single)
+	network.CheckPending(5*second, stalled)
+	network.AppointDirectories(append(Group{network.Operator}, nodes[2:5]...))
+	network.WaitUntilAccepted(30*second, stalled)
+	checkIsPending(nodes[3], serial)
+	finishProcedure(nodes[2:])
+}
+
+func restoreBackup(directoryCount int, hasOtherDataDirectory bool) func(*Network, Group) {
+	return func(network *Network, nodes Group) {
+		dataDirectory := network.NewPath()
+		if hasOtherDataDirectory {
+			network.Operator.Stop()
+			network.RunProgram("mv", network.Operator.Config.DataDir, dataDirectory)
+			network.Operator.EditConfig(func(settings *config.Node) { settings.DataDir = dataDirectory })
+			network.Operator.Start()
+		}
+		startProcedure(nodes, directoryCount)
+		revoked := nodes[4]
+		backup := network.BackUpState()
+		serial := publishPendingRoster(network, "revoke", revoked.Name)
+		if hasOtherDataDirectory {
+			backup = network.BackUpState()
+		}
+		network.Operator.Kill()
+		network.RunProgram("rm", "-rf", dataDirectory)
+		restoreState(network, backup)
+		network.RunOperator("recover")
+		reappointDirectories(network)
+		checkIsPending(nodes[0], serial)
+		revoked.WaitForWarning(minute, client.WarningRevoked)
+		revoked.Stop()
+		finishProcedure(nodes.Exclude(revoked))
+		network.Check(nodes[0].GetStatus().MemberCount == len(nodes), "the revoked relay is a member")
+	}
+}
+
+// runBreakInSteps restores backup, and readmits every desk.
+func runBreakInSteps(network *Network, backup string) {
+	restoreState(network, backup)
+	network.RunOperator("rotate-signing-key", "--stolen", network.GetOperatorKeyFlag())
+	tryRecovery(network) // It fails after its work if too few relays are left.
+	network.RunOperator("rotate", "directory")
+	network.RunOperator("readmit", "--all")
+}
+
+// The thief's roster would revoke two directories.
+func undoPendingRosterOfAThief(directoryCount int) func(*Network, Group) {
+	return func(network *Network, nodes Group) {
+		startProcedure(nodes, directoryCount)
+		backup, serial := network.BackUpState(), network.GetHealth().PublishedSerial
+		network.Log(network.Operator.TryRun("operator", "revoke", nodes[0].Name, nodes[1].Name))
+		serial = waitForPublication(network, serial)
+		runBreakInSteps(network, backup)
+		network.WaitForHealth("the readmission is published", func(health operator.Health) bool { return health.MemberCount == len(nodes)+1 })
+		reappointDirectories(network)
+		checkIsPending(nodes[2], serial)
+		finishProcedure(nodes)
+	}
+}
+
+func readmitAllRelays(network *Network, nodes Group) {
+	network.AppointDirectories(append(Group{network.Operator}, nodes[:3]...))
+	network.WaitForNewestRoster(nodes...)
+	nodes.Broadcast(single)
+	backup, intruders := network.BackUpState(), network.AdmitDesks(3, 0)
+	network.Log(network.Operator.TryRun("operator", "revoke", "desk-0", "desk-1", "desk-2", "desk-3"))
+	nodes.ForEach(func(desk *Node) { desk.WaitForWarning(minute, client.WarningRevoked) })
+	stolenKey := network.RunProgram("head", "-c", "200", network.Operator.Config.KeyFile)
+	runBreakInSteps(network, backup)
+	nodes.WaitUntilReady(2 * minute)
+	intruders.Stop()
+	network.WaitUntil(minute, "the operator's node has a new key", func() bool {
+		return network.RunProgram("head", "-c", "200", network.Operator.Config.KeyFile) != stolenKey
+	})
+	reappointDirectories(network)
+	finishProcedure(nodes)
+}
+
+func restoreSnapshot(network *Network, nodes Group) {
+	startProcedure(nodes, 4)
+	revoked, invitation := nodes[4], network.RunOperator("invite", "Leaked")
+	network.Operator.Stop()
+	snapshot := network.CopyDirectory(network.GetStateDirectory())
+	network.RunProgram("rm", filepath.Join(snapshot, "directory/data/directory.db")) // The guide forbids restoring it.
+	network.Operator.Start()
+	serial := publishPendingRoster(network, "revoke", revoked.Name, "Leaked")
+	restoreState(network, snapshot)
+	network.Operator.WaitForOutput("roster_unknown", "operator", "status", "--json")
+	network.RunOperator("recover")
+	network.RunOperator("readmit", "--invitations")
+	reappointDirectories(network)
+	network.NewUser("stranger").CheckRefusal("cancelled or replaced", "join", invitation, "--relay", "no")
+	checkIsPending(nodes[0], serial)
+	revoked.WaitForWarning(minute, client.WarningRevoked)
+	revoked.Stop()
+	finishProcedure(nodes.Exclude(revoked))
+}
+
+// Five of ten relays are lost, among them two of the four directories.
+func revokeLostHalf(network *Network, nodes Group) {
+	startProcedure(nodes, 4)
+	serial := publishPendingRoster(network, "set", "max_broadcast_rate=400")
+	lost, arguments := nodes[1:6], []string{"operator", "revoke"}
+	lost.Kill()
+	network.WaitForHealth("the majority is lost", func(health operator.Health) bool { return health.IsCutOff })
+	network.RunOperator("recover", "--no-network")
+	for _, relay := range lost {
+		arguments = append(arguments, relay.Name)
+	}
+	network.Operator.CheckRefusal("exit status 1", arguments...)
+	checkIsPending(nodes[0], serial)
+	network.Log(network.Operator.TryRun("operator", "directories", "appoint", network.GetOperatorKeyFlag(), "directory", nodes[0].Name, nodes[6].Name, nodes[7].Name))
+	finishProcedure(nodes.Exclude(lost...))
+}
+
+func restartEveryNode(network *Network, nodes Group) {
+	startProcedure(nodes, 4)
+	for index, desk := range nodes {
+		if health := network.GetHealth(); health.SerialInForce == health.PublishedSerial {
+			publishPendingRoster(network, "set", fmt.Sprint("max_broadcast_rate=", 400+index))
+		}
+		desk.Stop()
+		desk.Launch()
+		desk.Run("status", "--wait", "5m")
+		time.Sleep(second)
+	}
+	network.Operator.Stop()
+	network.LaunchService()
+	network.RunOperator("status", "--wait", "5m")
+	finishProcedure(nodes)
+}
