@@ -72,6 +72,8 @@ func checkDirectoryPassesOnARosterThatIsInForce(t *testing.T) {
 	checkNoError(t, operator.New(filepath.Join(admin.Home, ".treecast-operator")).RotateDirectoryKey())
 	waitUntil(network.Context(), t, "the directory has a new key", func() bool { return readKeys(admin).LongTermSeed != previous })
 	admin.Stop()
+	// A node that looks for its outbox's nonce there cannot start with the previous key.
+	checkNoError(t, os.Mkdir(admin.Config.KeyFile+".previous/node.key.nonce", 0o700))
 	for _, member := range append(slices.Clone(relays), admin) {
 		member.Launch()
 	}

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,13 +20,13 @@ const pendingDelay = 45 * second
 func TestDocumentedProceduresRestoreTheNetwork(t *testing.T) {
 	spec := Spec{Relays: 7, Desks: 1, HasOperator: true}
 	networktest.RunScenarios(t, []Scenario{
-		{Name: "NoTipIsAccepted", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, Run: replaceLostDirectories},
+		{Name: "NoTipIsAccepted", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, IsLong: true, Run: replaceLostDirectories},
 		{Name: "BackupOfTheSingleDirectory", Spec: spec, IsLong: true, Run: restoreBackup(1, false)},
 		{Name: "BackupWithFourDirectories", Spec: spec, IsLong: true, Run: restoreBackup(4, false)},
 		{Name: "BackupWithAnotherDataDirectory", Spec: spec, IsLong: true, Run: restoreBackup(4, true)},
 		{Name: "BreakInAtTheSingleDirectory", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(1)},
 		{Name: "BreakInWithFourDirectories", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(4)},
-		{Name: "BreakInThatHasReplacedAllRelays", Spec: Spec{Relays: 4, HasOperator: true}, IsLong: true, Run: readmitAllRelays},
+		{Name: "BreakInThatHasReplacedAllRelays", Spec: Spec{Relays: 4, HasOperator: true}, Run: readmitAllRelays},
 		{Name: "Snapshot", Spec: spec, IsLong: true, Run: restoreSnapshot},
 		{Name: "HalfOfTheRelaysAreGone", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, IsLong: true, Run: revokeLostHalf},
 		{Name: "RollingRestart", Spec: spec, IsLong: true, Run: restartEveryNode},
@@ -116,12 +117,13 @@ func restoreBackup(directoryCount int, hasOtherDataDirectory bool) func(*Network
 }
 
 // runBreakInSteps restores backup, and readmits every desk.
-func runBreakInSteps(network *Network, backup string) {
+func runBreakInSteps(network *Network, backup string) (rotationOutput string) {
 	restoreState(network, backup)
 	network.RunOperator("rotate-signing-key", "--stolen", network.GetOperatorKeyFlag())
 	tryRecovery(network) // It fails after its work if too few relays are left.
-	network.RunOperator("rotate", "directory")
+	rotationOutput = network.RunOperator("rotate", "directory")
 	network.RunOperator("readmit", "--all")
+	return rotationOutput
 }
 
 // The thief's roster would revoke two directories.
@@ -147,7 +149,8 @@ func readmitAllRelays(network *Network, nodes Group) {
 	network.Log(network.Operator.TryRun("operator", "revoke", "desk-0", "desk-1", "desk-2", "desk-3"))
 	nodes.ForEach(func(desk *Node) { desk.WaitForWarning(minute, client.WarningRevoked) })
 	stolenKey := network.RunProgram("head", "-c", "200", network.Operator.Config.KeyFile)
-	runBreakInSteps(network, backup)
+	output := runBreakInSteps(network, backup)
+	network.Check(strings.Contains(output, "once readmitted relays are back"), "rotate printed %q; expected a postponed key", output)
 	nodes.WaitUntilReady(2 * minute)
 	intruders.Stop()
 	network.WaitUntil(minute, "the operator's node has a new key", func() bool {

@@ -26,6 +26,9 @@ const (
 	// The service times the second of two blocks, which follows TCP's slow start.
 	uploadBlockSize = 4 << 20
 	uploadTimeout   = 8 * time.Second
+	// The slow start adds slowStartRoundTripCount round trips, of up to maxRoundTrip each.
+	slowStartRoundTripCount = 12
+	maxRoundTrip            = time.Second
 	// minUploadSize exceeds the banner or error page of another server. Even a link of 0.1 Mbit/s sends it within uploadTimeout.
 	minUploadSize = 64 << 10
 	dialTimeout   = 3 * time.Second
@@ -107,7 +110,7 @@ func (responder *Responder) serveUploads(ctx context.Context) {
 		if _, err := io.ReadFull(connection, received[:]); err == nil && received == responder.Token {
 			responder.wasReached.Store(true)
 			responder.startEcho(ctx, connection.LocalAddr().(*net.TCPAddr).AddrPort())
-			_ = connection.SetWriteDeadline(time.Now().Add(uploadTimeout))
+			_ = connection.SetWriteDeadline(time.Now().Add(getUploadTimeout(maxRoundTrip)))
 			_, _ = io.CopyN(connection, rand.Reader, 2*uploadBlockSize)
 		}
 		_ = connection.Close()
@@ -134,12 +137,13 @@ var errNoUpload = errors.New("no upload")
 // MeasureRelay is the service's side of the relay test. It returns the upload of
 // the Responder at address in Mbit/s, or why that cannot be a relay.
 func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (float64, error) {
+	dialedAt := time.Now()
 	connection, err := transport.NewDialer(dialTimeout).DialContext(ctx, "tcp", address.String())
 	if err != nil {
 		return 0, fmt.Errorf("%s does not accept TCP connections"+unreachableMarker, address)
 	}
 	defer connection.Close()
-	rate, err := measureUpload(connection, token)
+	rate, err := measureUpload(connection, token, time.Since(dialedAt))
 	switch {
 	case errors.Is(err, errNoUpload):
 		reason := fmt.Sprintf("%s accepts TCP connections"+unreachableMarker+", but does not answer the upload test; "+
@@ -160,8 +164,12 @@ func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (fl
 	return 0, fmt.Errorf("%s does not answer UDP datagrams"+unreachableMarker, address)
 }
 
-func measureUpload(connection net.Conn, token Secret) (mbitsPerSecond float64, err error) {
-	_ = connection.SetDeadline(time.Now().Add(uploadTimeout))
+func getUploadTimeout(roundTrip time.Duration) time.Duration {
+	return uploadTimeout + slowStartRoundTripCount*min(roundTrip, maxRoundTrip)
+}
+
+func measureUpload(connection net.Conn, token Secret, roundTrip time.Duration) (mbitsPerSecond float64, err error) {
+	_ = connection.SetDeadline(time.Now().Add(getUploadTimeout(roundTrip)))
 	if _, err := connection.Write(token[:]); err != nil {
 		return 0, errNoUpload
 	}

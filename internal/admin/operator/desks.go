@@ -295,7 +295,8 @@ func (operator *Operator) RotateDirectoryKey() error {
 	if err != nil {
 		return err
 	}
-	return operator.update(func(registry *registry) error {
+	hasCreatedKey := false
+	err = operator.update(func(registry *registry) error {
 		if err := operator.checkIsRecovered(registry, "recover would undo the new key"); err != nil {
 			return err
 		}
@@ -316,7 +317,27 @@ func (operator *Operator) RotateDirectoryKey() error {
 		if registry.IsDirectoryKeyDue = registry.AwaitsReadmittedRelays; registry.IsDirectoryKeyDue {
 			return nil
 		}
+		hasCreatedKey = true
 		return operator.replaceDirectoryKey(registry)
+	})
+	if err != nil && hasCreatedKey {
+		operator.removeUnlistedDirectoryKey(settings)
+	}
+	return err
+}
+
+// removeUnlistedDirectoryKey removes a pending key that no transaction has stored, for which the node would wait forever.
+func (operator *Operator) removeUnlistedDirectoryKey(settings config.Node) {
+	_ = operator.view(func(registry *registry) error { // The next rotation replaces the file too.
+		pending, err := config.ReadMemberKey(desk.GetPendingKeyFile(settings))
+		if err != nil {
+			return err
+		}
+		identity := pending.Public().Identity
+		if claimant, err := registry.findClaimant(identity[:]); err != nil || claimant != nil {
+			return err
+		}
+		return os.Remove(desk.GetPendingKeyFile(settings))
 	})
 }
 

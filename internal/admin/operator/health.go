@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -141,7 +142,8 @@ func describeClosedPorts(survey diagnosis.PortSurvey) client.Warning {
 
 func (monitor *healthMonitor) recordStatus(status client.Status) {
 	monitor.editHealth(func(health *Health) {
-		health.IsReady, health.Warnings = status.IsReady, status.Warnings
+		_, isCheckingChannels := status.FindWarning(node.WarningCheckingChannels) // That depends on the node's outbox.
+		health.IsReady, health.Warnings = status.IsReady || isCheckingChannels, status.Warnings
 		if status.MemberCount == 0 {
 			return // The node has no roster, or is not running.
 		}
@@ -248,7 +250,13 @@ func (server *server) describeHealth() Health {
 
 func (server *server) newHealthHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, request *http.Request) {
+		// It names the directories. The check of Host keeps out a web page whose DNS name resolves to loopback.
+		source, _ := netip.ParseAddrPort(request.RemoteAddr)
+		if host, _ := netip.ParseAddrPort(request.Host); !source.Addr().IsLoopback() || !host.Addr().IsLoopback() {
+			http.Error(writer, "/status is served only at a loopback address", http.StatusForbidden)
+			return
+		}
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(server.describeHealth()) // It fails only if the client has gone.
 	})

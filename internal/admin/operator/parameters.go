@@ -40,6 +40,8 @@ func ParseOverride(text string) (Override, error) {
 		return override, newEncodingError("argument", text)
 	case !hasValue:
 		return override, fmt.Errorf("%q is not NAME=VALUE", text)
+	case override == Override{"accept_delay_ms", defaultValue}: // An earlier release may have set it.
+		return override, nil
 	case !slices.ContainsFunc(known, override.hasSameName):
 		return override, fmt.Errorf("no parameter is named %q; \"treecast operator parameters\" shows them all", name)
 	case override.Value == defaultValue:
@@ -172,18 +174,20 @@ func (operator *Operator) SetParameters(changes []Override) error {
 		if err != nil {
 			return err
 		}
+		activeCount, relayCount := countMembers(members)
+		effective := registry.listEffectiveOverrides(activeCount, relayCount)
 		for _, change := range changes {
+			effective = replaceOverride(effective, change)
 			registry.Overrides = replaceOverride(registry.Overrides, change)
 			if registry.IsRestored || registry.lacksRoster(published) {
 				registry.NewlySetNames = append(registry.NewlySetNames, change.Name)
 			}
 		}
-		activeCount, relayCount := countMembers(members)
 		parameters, err := registry.resolveParameters(activeCount, relayCount)
 		if err != nil {
 			return err
 		}
-		if err := checkNotLowered(changes, parameters); err != nil {
+		if err := checkNotLowered(effective, parameters); err != nil {
 			return err
 		}
 		if published != nil {
@@ -200,11 +204,19 @@ func (operator *Operator) SetParameters(changes []Override) error {
 	})
 }
 
-// checkNotLowered refuses a change that resolveParameters has lowered.
-func checkNotLowered(changes []Override, resolved roster.Parameters) error {
+// listEffectiveOverrides omits those that the network's size has lowered, because they must not block another change.
+func (network Network) listEffectiveOverrides(memberCount, relayCount int) []Override {
+	resolved, err := network.resolveParameters(memberCount, relayCount)
+	return slices.DeleteFunc(slices.Clone(network.Overrides), func(override Override) bool {
+		return err != nil || checkNotLowered([]Override{override}, resolved) != nil
+	})
+}
+
+// checkNotLowered refuses an override that resolveParameters has lowered.
+func checkNotLowered(overrides []Override, resolved roster.Parameters) error {
 	var requested roster.Parameters
-	for _, change := range changes {
-		_ = change.apply(&requested) // Only defaultValue fails, and it requests no value.
+	for _, override := range overrides {
+		_ = override.apply(&requested) // resolveParameters has reported an error.
 	}
 	if requested.MaxChannelLength > resolved.MaxChannelLength {
 		return fmt.Errorf("max_channel_length is %d; above %d it would break the anonymity promise at this network's size, because each tip of a channel adds evidence against its sender",

@@ -111,6 +111,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		return nil, err
 	}
 	var readmission Readmission
+	var batch rotation.Batch
 	err = operator.update(func(registry *registry) error {
 		if err := operator.checkIsExamined(registry.Network, newest); err != nil {
 			return err
@@ -133,7 +134,8 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			}
 		}
 		if newest != nil {
-			if err := registry.applyOffers(offers.TakeBatch(newest, time.Now()), members); err != nil {
+			batch = offers.TakeBatch(newest, time.Now())
+			if err := registry.applyOffers(batch, members); err != nil {
 				return err
 			}
 		}
@@ -170,6 +172,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		return nil
 	})
 	if err != nil {
+		offers.RestoreBatch(newest, batch)
 		return nil, err
 	}
 	if err := listChanges(); err != nil {

@@ -88,6 +88,18 @@ func (queue *Queue) TakeBatch(newest *roster.Roster, now time.Time) Batch {
 	return batch
 }
 
+// RestoreBatch makes the result of TakeBatch due again after a failed update. A relay repeats its offer only after a long time.
+func (queue *Queue) RestoreBatch(newest *roster.Roster, batch Batch) {
+	for member, offer := range batch {
+		_ = queue.Add(newest, member, offer) // Only an outdated offer fails.
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if len(batch) > 0 {
+		queue.takenAt = time.Time{}
+	}
+}
+
 // Apply replaces a member's key if the batch has an offer for that key, and reports
 // whether it did.
 func (batch Batch) Apply(member roster.Index, key *keys.OnionPublic) bool {

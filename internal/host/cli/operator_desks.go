@@ -194,6 +194,10 @@ func (command *rotateCommand) Run(state *operator.Operator) error {
 		if err := state.RotateDirectoryKey(); err != nil {
 			return err
 		}
+		if network, err := state.ReadNetwork(); err == nil && network.IsDirectoryKeyDue {
+			fmt.Println("The directory node gets a new key once readmitted relays are back, because they know only its present one. Then make a new backup.")
+			return nil
+		}
 		fmt.Println("Created a new key for the directory node; make a new backup.", publicationNote)
 		return nil
 	}

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Options struct {
 	// Logger receives the node's log, which never mentions a submission. If it is
 	// nil, the log is discarded.
 	Logger *slog.Logger
+	// MainKeyFile, if not empty, replaces key_file in the names of the outbox's nonce file and of the web sessions.
+	MainKeyFile string
 	// SendOffer passes a relay's next onion key to the operator. If it is nil, the
 	// key does not rotate.
 	SendOffer func(context.Context, rotation.Offer) error
@@ -69,7 +72,8 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return err
 	}
 	daemon := &daemon{logger: options.Logger, apiToken: config.APIToken, editWarnings: options.EditWarnings}
-	daemon.sessionDirectory = config.KeyFile + api.SessionDirectorySuffix
+	mainKeyFile := cmp.Or(options.MainKeyFile, config.KeyFile)
+	daemon.sessionDirectory = mainKeyFile + api.SessionDirectorySuffix
 	if daemon.logger == nil {
 		daemon.logger = slog.New(slog.DiscardHandler)
 	}
@@ -94,7 +98,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 
 	daemon.store, err = store.Open(config.DataDir, store.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
-		OutboxNonceFile: config.KeyFile + ".nonce",
+		OutboxNonceFile: mainKeyFile + ".nonce",
 		MaxMessageRate:  int(member.roster.Parameters.MaxBroadcastRate),
 		HiddenPayloads:  getHiddenPayloads(config),
 	})

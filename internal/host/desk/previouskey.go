@@ -86,6 +86,7 @@ func runWithPreviousKey(ctx context.Context, settings config.Node, options daemo
 	options.Logger.Warn("passing the roster on with the previous key", "reason", errKeyUnconfirmed)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	options.MainKeyFile = settings.KeyFile
 	err := daemon.Run(ctx, GetPreviousSettings(settings), AddObserver(options, func(ctx context.Context, _ func() node.Status) {
 		_ = wait.Sleep(ctx, duration)
 		cancel()
