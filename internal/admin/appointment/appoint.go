@@ -124,6 +124,10 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 		relays := survey.listAllAnswering()
 		holder, isHandover := survey.findHandoverDirectory()
 		isHandover = isHandover && attemptCount < maxHandoverAttemptCount && !appointment.DiscardsHistory && !appointment.RebuildsIndex
+		if isHandover {
+			// The slowest relay has delayed the survey, and under load the head would be outdated by the next call.
+			survey.callRelays(ctx, []roster.Index{holder}, Request{PreparesHandover: true})
+		}
 		epoch, err := appointment.signEpoch(ctx, survey, recorded, directories, isHandover)
 		if err == nil {
 			err = errors.Join(survey.checkMajority(sample), context.Cause(ctx))
@@ -144,14 +148,15 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 	}
 }
 
-// findHandoverDirectory returns the only directory of the survey's epoch, if that is live.
+// findHandoverDirectory returns the only directory of the survey's epoch, if that runs and can store another.
 // Its key alone can sign a loss, so the next epoch should state that there is none.
 func (survey *Survey) findHandoverDirectory() (member roster.Index, exists bool) {
 	statuses := survey.ListDirectories()
 	if len(statuses) != 1 || survey.HasConflict {
 		return 0, false
 	}
-	return statuses[0].Member, statuses[0].State == StateLive
+	report := survey.reports[statuses[0].Member]
+	return statuses[0].Member, statuses[0].State == StateLive || statuses[0].State == StateStopped && report.CannotReport && report.Failure == ""
 }
 
 // CanHandOver reports whether the directory of present, which has declared nothing replicated from replicatedEnd on, may adopt the handover next.

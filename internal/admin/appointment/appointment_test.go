@@ -44,6 +44,8 @@ type fakeRelay struct {
 	clockOffset time.Duration
 	// prepareHandover runs before the relay checks a handover. If it is nil, the relay knows no handovers.
 	prepareHandover func()
+	// isLoaded: it signs two checkpoints before each answer, until isPaused.
+	isLoaded, isPaused bool
 	// editReport, if not nil, changes each answer.
 	editReport func(*Report)
 }
@@ -107,6 +109,10 @@ func (network *fakeNetwork) answerRequest(member roster.Index, request Request) 
 	relay := &network.relays[member]
 	if request.NeedsKey {
 		_, relay.report.Key = getDirectoryKey(member)
+	}
+	if relay.isPaused = relay.isPaused || request.PreparesHandover; relay.isLoaded && !relay.isPaused {
+		network.appendCheckpoint(relay, 'a')
+		network.appendCheckpoint(relay, 'a')
 	}
 	if request.Handover != nil && relay.prepareHandover != nil {
 		relay.prepareHandover()

@@ -36,6 +36,8 @@ type Request struct {
 	NeedsKey bool `json:"needs_key,omitempty"`
 	// Epoch is an encoded epoch for the relay to adopt.
 	Epoch []byte `json:"epoch,omitempty"`
+	// PreparesHandover makes a single directory pause its chain. It takes NewOfflineSigner.
+	PreparesHandover bool `json:"prepares_handover,omitempty"`
 	// Handover is an encoded result of chain.SignHandover, which the relay adopts only if CanHandOver holds.
 	Handover []byte `json:"handover,omitempty"`
 	// Position, if not nil, selects the checkpoint that lists it in place of the newest.
@@ -67,6 +69,8 @@ type Report struct {
 	Key       chain.DirectoryKey `json:"key,omitzero"`
 	IsSigning bool               `json:"signing,omitempty"`
 	IsLeader  bool               `json:"leader,omitempty"`
+	// CannotReport is that of directory.Status.
+	CannotReport bool `json:"cannot_report,omitempty"`
 	// ComputedHeight and ComputedTime are those of the last checkpoint that this directory has computed for its signature, or 0 from an earlier release.
 	ComputedHeight chain.Height  `json:"computed_height,omitempty"`
 	ComputedTime   clock.Network `json:"computed_time,omitempty"`
@@ -188,7 +192,7 @@ func readRequest(session *tls.Conn, members *roster.Roster) (request Request, er
 		return request, err
 	case delegation.MaxSerial < members.Serial:
 		return request, fmt.Errorf("roster %d has retired the request's signing key", members.Serial)
-	case request.NeedsKey:
+	case request.NeedsKey || request.PreparesHandover:
 		return request, errors.New("only the operator key can appoint a directory")
 	}
 	return request, nil

@@ -40,9 +40,25 @@ func TestOnlyACompleteHandoverRefutesALoss(t *testing.T) {
 				network.appendCheckpoint(&forger, 'a')
 			}
 			isLossValid := epoch.VoidsReplicated(network.Roster.NetworkID(), &chain.Branch{Epoch: forger.epoch, Head: forger.checkpoints[19].GetSignedHeader()})
+			if epoch.LacksHandover() != isLossValid {
+				t.Errorf("LacksHandover is %t; expected %t", epoch.LacksHandover(), isLossValid)
+			}
 			if epoch.Number() != 2 || epoch.Base.Height != test.expectedHeight || isLossValid != test.isLossValid {
 				t.Errorf("epoch %d has the base %d, and takes the loss: %t; expected 2, %d and %t", epoch.Number(), epoch.Base.Height, isLossValid, test.expectedHeight, test.isLossValid)
 			}
 		})
+	}
+}
+
+func TestHandoverSucceedsIfTheChainIsFasterThanEachCall(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.setChains(100, "aa", "aa")
+	network.mutex.Lock()
+	holder := &network.relays[0]
+	holder.report.IsSigning, holder.isLoaded, holder.prepareHandover = true, true, func() {}
+	network.mutex.Unlock()
+	epoch, err := network.publishEpoch(1, 2, 3, 4)
+	if checkNoError(t, err); epoch.LacksHandover() {
+		t.Error("the epoch is no handover")
 	}
 }

@@ -207,6 +207,8 @@ func (survey *Survey) ListDirectories() (statuses []DirectoryStatus) {
 			status.State = StateStarting
 		case survey.isLagging(report):
 			status.State, status.Cause = StateStopped, fmt.Sprintf("it has signed nothing after checkpoint %d", report.ComputedHeight)
+		case report.CannotReport:
+			status.State, status.Cause = StateStopped, "its node has no confirmed time or no current checkpoint; see that node's status"
 		default:
 			status.State, status.IsLeader = StateLive, report.IsLeader
 		}

@@ -99,3 +99,18 @@ func TestEpochWithoutAQuorumStartsFromABaseThatHasHolders(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectoryThatCannotReportIsNotLive(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.setChains(2, "aa")
+	caller := Caller{Roster: network.Roster, Signer: NewOfflineSigner(network.Operator)}
+	for cannotReport, expected := range map[bool]State{false: StateLive, true: StateStopped} {
+		network.mutex.Lock()
+		network.relays[0].report.IsSigning, network.relays[0].report.CannotReport = true, cannotReport
+		network.mutex.Unlock()
+		survey := caller.SurveyRelays(t.Context(), caller.SampleRelays(relayCount))
+		if _, canHandOver := survey.findHandoverDirectory(); survey.ListDirectories()[0].State != expected || !canHandOver {
+			t.Errorf("the directory is %+v, and can hand over: %t; expected %s and true", survey.ListDirectories()[0], canHandOver, expected)
+		}
+	}
+}

@@ -110,6 +110,8 @@ type Directory struct {
 type Status struct {
 	// IsAppointed: the epoch names this member. IsSigning: it has its key, log and index. IsLeader: it leads the raft group.
 	IsAppointed, IsSigning, IsLeader bool
+	// CannotReport: its node does not trust its time or its head, so it counts toward no seal.
+	CannotReport bool
 	// Index has the positions whose index this node can give to a later epoch, appointed or not.
 	Index chain.Range
 	// WasRolledBack: this process has fetched entries again that, according to a leader, its disk had synced.
@@ -314,6 +316,7 @@ func (directory *Directory) GetStatus() (status Status) {
 		status.Problem = ErrIndexMissing
 	case g != nil:
 		status.IsSigning, status.IsLeader, status.WasRolledBack = true, g.isLeader(), g.hasLostEntries
+		status.CannotReport = !g.canReport()
 		status.ComputedHeight, status.ComputedTime = g.sequencer.state.header.Height, g.sequencer.state.header.Time
 		status.ComputedReplicatedEnd, status.IsRestoring = g.sequencer.state.header.ReplicatedEnd, g.epoch != epoch || g.appliedIndex < g.restoredIndex
 		if !status.IsRestoring {

@@ -58,6 +58,8 @@ type group struct {
 	poll       poll
 	reports    [chain.MaxDirectoryCount]receivedReport
 	reportedAt clock.Local
+	// sealsPausedUntil is set by PrepareHandover.
+	sealsPausedUntil clock.Local
 
 	budgets [chain.MaxDirectoryCount][kindCount]workBudget
 	// handlingCost is the cost of the present message so far.

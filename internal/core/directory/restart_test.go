@@ -61,3 +61,19 @@ func TestInterruptedTransferOfTheIndexResumes(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyASingleDirectoryPausesForAHandover(t *testing.T) {
+	t.Parallel()
+	for directoryCount, isPauseExpected := range map[int]bool{1: true, 4: false} {
+		c := newCluster(t, options{directoryCount: directoryCount})
+		c.runLoad(2 * time.Second)
+		leader, _ := c.findLeader()
+		head := *leader.Inbox.Chain.Head()
+		leader.PrepareHandover(c.now)
+		tips := c.runLoad(10 * time.Second)
+		if isPaused := leader.GetStatus().ComputedReplicatedEnd <= head.Listed.End; isPaused != isPauseExpected {
+			t.Errorf("with %d directories, the chain has paused: %t; expected %t", directoryCount, isPaused, isPauseExpected)
+		}
+		c.awaitReplicated(10*time.Second, tips...)
+	}
+}

@@ -18,6 +18,8 @@ const (
 	idleReportInterval   = 500 * time.Millisecond
 	// A leader seals only with a quorum of reports that have arrived within maxReportAge. A stale Time would reject current hours.
 	maxReportAge = 2 * idleReportInterval
+	// handoverTimeout covers two calls of the operator at the longest round trip.
+	handoverTimeout = 15 * time.Second
 )
 
 // receivedReport is a directory's latest authentic report to this one.
@@ -108,11 +110,18 @@ func (g *group) appendBodies(bodies []*message.Message) {
 	}
 }
 
+// PrepareHandover keeps a single directory from sealing, so that its head is still the newest when the next epoch arrives.
+func (directory *Directory) PrepareHandover(now clock.Local) {
+	if g := directory.group; g != nil && len(g.directories) == 1 {
+		g.sealsPausedUntil = now.Add(handoverTimeout)
+	}
+}
+
 // sealIfDue ends a checkpoint. It appends no seal that the sequencer would ignore, so the log of a halted chain does not grow.
 func (g *group) sealIfDue() {
 	lead := &g.leadership
 	elapsed := g.now.Local.Sub(lead.sealedAt)
-	if !g.canPropose() || !g.hasIndex() || elapsed < minSealInterval || g.appliedIndex < max(lead.sealIndex, g.committedIndex) {
+	if !g.canPropose() || !g.hasIndex() || elapsed < minSealInterval || g.now.Local < g.sealsPausedUntil || g.appliedIndex < max(lead.sealIndex, g.committedIndex) {
 		return
 	}
 	var reports []signedReport

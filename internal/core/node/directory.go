@@ -43,6 +43,9 @@ func (node *Node) HandleRegistryChange(now clock.Local, change *chain.RegistryCh
 	node.directory.ProposeRegistryChange(node.advanceTime(now), change)
 }
 
+// PrepareHandover implements Core.
+func (node *Node) PrepareHandover(now clock.Local) { node.directory.PrepareHandover(now) }
+
 func listDirectoryWarnings(status directory.Status) []Warning {
 	switch {
 	case status.Problem != nil:

@@ -247,6 +247,15 @@ func (epoch *Epoch) Digest() EpochDigest {
 	return EpochDigest(binary.BigEndian.Uint32(epoch.hash[:]))
 }
 
+// LacksHandover reports whether the epoch retires the key of a single directory, which has not handed over and can still sign a loss.
+func (epoch *Epoch) LacksHandover() bool {
+	if epoch.Number() < 2 {
+		return false
+	}
+	previous, term := epoch.Terms[epoch.Number()-2].Directories, epoch.GetTerm()
+	return len(previous) == 1 && !term.Start.isHandover() && !slices.Equal(previous, term.Directories)
+}
+
 // GetTerm returns the epoch's own term.
 func (epoch *Epoch) GetTerm() Term { return epoch.Terms[len(epoch.Terms)-1] }
 

@@ -106,6 +106,9 @@ func (flags AppointmentFlags) applyChange(state *operator.Operator, change opera
 	if epoch != nil && epoch.Gap.Until > epoch.Base.Time {
 		fmt.Println("The relays cannot rule out that accepted tips were lost, so every desk shows a gap.")
 	}
+	if epoch.LacksHandover() {
+		fmt.Fprintln(os.Stderr, "Warning: the previous directory has not handed over, so whoever has its database can make each desk show up to two false gaps.")
+	}
 	if err != nil {
 		return err
 	}

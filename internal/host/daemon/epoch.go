@@ -68,6 +68,9 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 		}
 		daemon.driver.passEpoch(epoch)
 	}
+	if request.PreparesHandover {
+		daemon.driver.runEvent(func(now clock.Local) { daemon.driver.core.PrepareHandover(now) })
+	}
 	if request.Handover != nil {
 		epoch, err := chain.ParseEpoch(request.Handover, operator)
 		if err != nil {
@@ -83,7 +86,7 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 		IsFresh: status.Chain.IsFresh, HasConflict: status.Chain.HasConflict, FollowedSince: status.Chain.FollowedSince,
 		Held: status.Chain.Holdings.Held, Undecided: status.Chain.Holdings.Undecided, IsIndexUndecided: status.Directory.IsRestoring,
 		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index, Registry: status.Directory.Registry,
-		IsCutOff: !status.HasMajority, Time: status.Time.Network,
+		IsCutOff: !status.HasMajority, CannotReport: status.Directory.CannotReport, Time: status.Time.Network,
 		ComputedHeight: status.Directory.ComputedHeight, ComputedTime: status.Directory.ComputedTime,
 	}
 	if request.NeedsAbsence && status.HasBitmap {
