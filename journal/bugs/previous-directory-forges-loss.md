@@ -1,19 +1,26 @@
-# Open: The only directory of the previous epoch can forge a loss, unless it has handed over
+# Open: The only directory of the previous epoch can forge two gaps, unless it has handed over
 
 **Found by** a review of the checkpoints.
 
-**Symptom.** Every node records a time gap. By reading, a report that is dated in the future also outranks all true ones.
+**Symptom.** Every node records a time gap. A report that was dated in the future also outranked all true ones, and further reports gave a gap every 10 s.
 
 **Cause.** A report of a loss needs a quorum of the epoch that it belongs to, and the keys of the previous epoch never retire. A network usually starts with one directory, and its second epoch has four.
 That one directory can therefore sign a head with invented replicated positions at any later time.
 
 **Fix, in part.** `appoint` gives a running single directory the epoch first. It adopts that only if it has declared nothing replicated after the base, and signs nothing afterwards.
-Such an epoch is marked as a handover, and refutes every report of later positions. After three refusals, `appoint` signs an ordinary epoch, so no real loss is hidden.
+Such an epoch is marked as a handover, and refutes every report of later positions. After three refusals, `appoint` signs an ordinary epoch and warns, so no real loss is hidden.
 The mark is in the low bits of a time, because a new field would keep nodes of the earlier release from parsing the epoch.
 
-**What remains.** The key stays valid if that directory was down, ran the earlier release, or refused. Its reports then cannot be told from those of an epoch that has spread late.
-A check of the report's date was rejected: a forger can use the present date, and a step back of network time would hide a real loss.
+Without a handover, three rules bound the harm:
 
-**Tests.** `TestOnlyACompleteHandoverRefutesALoss`. Expected failure, for an epoch without a handover: `TestOnlyDirectoryOfThePreviousEpochCannotForgeALoss`.
+- Reports are ordered by their epoch first, so a forged one hides no loss of a later epoch.
+- A single directory's gap never ends in the future. Ignoring such a report was rejected, because a step back of network time would then hide a real loss.
+- Its second gap reaches up to a checkpoint of the present epoch that most relays have confirmed. No true report is later, so a node records no third.
 
-**Cost.** One more call, and up to three more surveys, when a single directory is replaced.
+**Why the first gap must remain.** Take two runs under the default fault bound of 35%. In the first, the directory is honest and cut off from the operator. The faulty relays and just over 15% of honest ones confirm
+a tip to it, and the faulty ones then keep silent. The tip is accepted, and the epoch voids it. In the second, the directory is corrupt and signs the same header, and those 15% are colluders who behave as in the first.
+Every other node sees the same in both runs, and must record a gap in the first. Only a statement of the directory itself separates them, which is the handover.
+
+**Tests.** `TestOnlyACompleteHandoverRefutesALoss`, `TestForgedLossEndsInThePastAndHidesNoLaterOne` and `TestSingleDirectoryForgesAtMostTwoGaps`. Expected failure: `TestOnlyDirectoryOfThePreviousEpochCannotForgeALoss`.
+
+**Cost.** Two more calls when a single directory is replaced. After two true reports of its loss, the second gap is longer than necessary.

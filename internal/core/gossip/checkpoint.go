@@ -39,8 +39,9 @@ type headLink struct {
 	// firstHeight is that of the neighbor's first Status of its epoch, and comparedHeight its height at the latest request.
 	firstHeight, comparedHeight chain.Height
 	sentEpoch                   chain.EpochID
-	// sentLossTime is the ReplicatedTime of the latest wire.Frame.Loss for the neighbor.
-	sentLossTime clock.Network
+	// sentLossEpoch and sentLossTime are the Epoch and the ReplicatedTime of the latest wire.Frame.Loss for the neighbor.
+	sentLossEpoch chain.EpochID
+	sentLossTime  clock.Network
 	// sentConflictTime and sentSkipTime are the Time of the latest abandoned head and of the latest skipped one for the neighbor.
 	sentConflictTime, sentSkipTime clock.Network
 	// The neighbor gets each height of servedEpoch once.
@@ -94,8 +95,9 @@ func (gossip *Gossip) isHeadCommon(now clock.Local) bool {
 
 // sendEpoch gives a neighbor the epoch if it lacks that, and then the loss, which needs the epoch to be verified.
 func (gossip *Gossip) sendEpoch(neighbor *link) {
-	if loss := gossip.Inbox.GetLoss(); loss.Head.ReplicatedTime > neighbor.heads.sentLossTime && gossip.isOnSameEpoch(neighbor) {
-		neighbor.heads.sentLossTime = loss.Head.ReplicatedTime
+	loss, state := gossip.Inbox.GetLoss(), &neighbor.heads
+	if (loss.Head.Epoch != state.sentLossEpoch || loss.Head.ReplicatedTime != state.sentLossTime) && gossip.isOnSameEpoch(neighbor) {
+		state.sentLossEpoch, state.sentLossTime = loss.Head.Epoch, loss.Head.ReplicatedTime
 		gossip.sendAlone(neighbor, &wire.Frame{Epoch: loss.Epoch.Bytes(), Loss: new(loss.Head)})
 	}
 	if gossip.isOnSameEpoch(neighbor) {

@@ -330,12 +330,10 @@ func TestOnlyDirectoryOfThePreviousEpochCannotForgeALoss(t *testing.T) {
 	d := newDesk(t)
 	previous := *d.signer
 	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
-	previous.List(d.now.Network.Add(365*24*time.Hour), d.newChannel().Sign(hour, "forged"))
-	previous.Replicate()
-	d.HandleLoss(&chain.Branch{Epoch: previous.Epoch, Head: previous.List(previous.Next.Time).GetSignedHeader()})
+	d.reportLoss(&previous, d.now.Network)
 	var violation error
 	if d.run(time.Second); d.log.End() > 0 {
-		violation = errors.New("the log has a gap that ends in a year")
+		violation = errors.New("the log has a gap")
 	}
 	knownbug.ExpectFailure(t, "previous-directory-forges-loss", violation)
 }

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -143,7 +144,8 @@ func (inbox *Inbox) GetLoss() *chain.Branch { return &inbox.void.Loss }
 // HandleLoss ignores a report that is invalid, or adds nothing to the known one. Its epoch must have been verified.
 func (inbox *Inbox) HandleLoss(reported *chain.Branch) {
 	head, known := &reported.Head, &inbox.void.Loss.Head
-	isLater := head.ReplicatedTime > known.ReplicatedTime && (head.Epoch != known.Epoch || head.ReplicatedEnd > known.ReplicatedEnd)
+	// Relays never return to an earlier epoch. So its dates, which a single directory can forge, outrank no later one.
+	isLater := head.Epoch > known.Epoch || head.Epoch == known.Epoch && head.ReplicatedTime > known.ReplicatedTime && head.ReplicatedEnd > known.ReplicatedEnd
 	if !isLater || !inbox.Chain.Epoch().VoidsReplicated(inbox.Roster.NetworkID(), reported) {
 		return
 	}
@@ -177,11 +179,27 @@ func (inbox *Inbox) recordLoss() {
 	} else if isOwnBranch && void.CompleteEnd >= own.ReplicatedEnd {
 		from = max(from, own.ReplicatedTime)
 	}
-	gap := Gap{From: min(from, loss.ReplicatedTime), Until: loss.ReplicatedTime}
+	until, isFinal := inbox.boundLoss()
+	gap := Gap{From: min(from, until), Until: until}
+	void.RecordedUntil = loss.ReplicatedTime
 	if (!isOwnBranch || void.CompleteEnd < loss.ReplicatedEnd) && (gap.From < epoch.Gap.From || gap.Until > epoch.Gap.Until) {
 		inbox.appendGap(gap)
-		inbox.nextGapAt = inbox.now.Local.Add(gapInterval)
+		if inbox.nextGapAt = inbox.now.Local.Add(gapInterval); isFinal {
+			void.RecordedUntil = math.MaxInt64
+		}
 	}
-	void.RecordedUntil = gap.Until
 	inbox.saveProgress(true)
+}
+
+// boundLoss returns the end of the gap for Void.Loss, and whether that covers all further reports of its epoch. A single directory can sign any number of reports
+// with any date. So its second gap reaches up to a checkpoint of this epoch that most relays have confirmed, and no true report is later.
+func (inbox *Inbox) boundLoss() (until clock.Network, isFinal bool) {
+	loss, head := &inbox.void.Loss, inbox.Chain.Head()
+	if len(loss.Epoch.GetTerm().Directories) > 1 {
+		return loss.Head.ReplicatedTime, false
+	}
+	if inbox.void.RecordedUntil > 0 && head.ReplicatedHeight > inbox.Chain.Epoch().Base.Height {
+		return head.ReplicatedTime, true
+	}
+	return min(loss.Head.ReplicatedTime, max(inbox.now.Network, head.Time)), false
 }
