@@ -8,4 +8,4 @@ An independent audit of the fixes found an accepted tip's ID in the outbox after
 
 **Tests.** `TestErasuresNeedNoFreedBlock` and `TestFullDiskKeepsNoTraceOfASender/FeedIsRefusedMeanwhile`.
 
-**Limit.** It does not help on a file system without hard links, or one that copies on write. The node then warns `storage_failed`, as before.
+**Limit.** It does not help on a file system without hard links, or one that copies on write [other than Btrfs](full-btrfs-prevents-erasure.md). The node then warns `storage_failed`, as before.

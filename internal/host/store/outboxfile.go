@@ -98,7 +98,7 @@ func concealWriteCount(path string) {
 // writeOutboxFile replaces the file, or overwrites it if a full disk has left it without a reserve.
 func (store *Store) writeOutboxFile(snapshot *outbox.Snapshot, nonces outboxNonces, addsRecords bool) error {
 	files, network, path := store.log.files, store.log.options.Network, filepath.Join(store.directory, outboxName)
-	err := replaceWithReserve(files, path, encodeOutbox(network, snapshot, nonces), addsRecords)
+	err := replaceWithReserve(inPlaceFileSystem{files}, path, encodeOutbox(network, snapshot, nonces), addsRecords)
 	if isDiskFull(err) && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) && !hasReserve(files, path) {
 		store.outbox.hasMarker = true
 		overwriteErr := overwriteOutbox(files, path, network, *snapshot, nonces)

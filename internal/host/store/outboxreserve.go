@@ -134,3 +134,15 @@ func (files reserveFileSystem) openFile(path string, _ int, _ fs.FileMode) (file
 	}
 	return opened, nil
 }
+
+// inPlaceFileSystem gives each new outbox and the reserve blocks that can be overwritten. A
+// copy on write would make the reserve useless. Neither has content to keep when it is opened with os.O_CREATE.
+type inPlaceFileSystem struct{ fileSystem }
+
+func (files inPlaceFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
+	opened, err := files.fileSystem.openFile(path, flag, mode)
+	if err == nil && flag&os.O_CREATE != 0 {
+		disableCopyOnWrite(path)
+	}
+	return opened, err
+}

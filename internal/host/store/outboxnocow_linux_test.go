@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"treecast/internal/core/outbox"
+)
+
+// mountBtrfs returns the root of a new file system of 160 MiB.
+func mountBtrfs(t *testing.T) string {
+	image, root := filepath.Join(t.TempDir(), "image"), t.TempDir()
+	requireNoError(t, os.WriteFile(image, nil, fileMode))
+	requireNoError(t, os.Truncate(image, 160<<20))
+	for _, command := range [][]string{{"mkfs.btrfs", image}, {"mount", "-o", "loop", image, root}} {
+		if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Skipf("needs root, a loop device and Btrfs: %v: %s", err, output)
+		}
+	}
+	t.Cleanup(func() { requireNoError(t, unix.Unmount(root, unix.MNT_DETACH)) })
+	return root
+}
+
+func TestErasureSucceedsOnAFullBtrfs(t *testing.T) {
+	root, marker := mountBtrfs(t), []byte("an accepted tip")
+	path := filepath.Join(root, "data", outboxName)
+	store := openStore(t, filepath.Dir(path), Options{})
+	defer func() { _ = store.Close() }() // The log cannot write either.
+	// An earlier release has left a reserve that is copied on write.
+	requireNoError(t, os.WriteFile(path+outboxReserveSuffix, make([]byte, outboxReserveMargin), fileMode))
+	snapshot := outbox.Snapshot{Records: []outbox.Record{{Receipt: outbox.Receipt{State: outbox.StateAccepted}}}, Sealed: make([]outbox.SealedReceipt, 128)}
+	copy(snapshot.Records[0].Receipt.ID[:], marker)
+	requireNoError(t, store.WriteOutbox(&snapshot))
+	filler, err := os.Create(filepath.Join(root, "filler"))
+	requireNoError(t, err)
+	defer closeQuietly(filler)
+	for index := range 6 {
+		for _, size := range []int{1 << 20, 4 << 10, 4 << 10} {
+			for err = nil; err == nil; {
+				_, err = filler.Write(make([]byte, size))
+			}
+			_ = filler.Sync() // It frees the blocks that the write has only reserved.
+		}
+		if index == 3 {
+			snapshot.Records = nil
+		}
+		requireNoError(t, store.WriteOutbox(&snapshot))
+	}
+	if data, err := os.ReadFile(path); err != nil || bytes.Contains(data, marker) {
+		t.Errorf("the outbox still has the record, or cannot be read: %v", err)
+	}
+}
