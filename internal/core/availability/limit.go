@@ -16,6 +16,12 @@ func GetAbsenceLimit(members *roster.Roster, signer roster.Index) float64 {
 	return members.Parameters.FaultBound
 }
 
+// IsFromOperator reports whether the operator's node has issued bitmap. Any other monitor may be the corrupt directory.
+func (bitmap *Bitmap) IsFromOperator(members *roster.Roster) bool {
+	operatorNode, _ := members.Directory()
+	return bitmap.Signer() == operatorNode
+}
+
 // GetUsableAbsence returns the relays that senders leave out under bitmap, which may be nil.
 func (tracker *Tracker) GetUsableAbsence(bitmap *Bitmap) schedule.Absence {
 	if bitmap == nil {

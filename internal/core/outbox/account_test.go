@@ -19,6 +19,7 @@ func newMeteredFixture(t *testing.T, memberCount, relayCount int) *fixture {
 	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
 		*parameters = roster.NewDefaultParameters(memberCount)
 		parameters.MaxChannelLength, parameters.RetryDelayMs = parameters.ComputeChannelLimit(memberCount, relayCount), 1000*retryRounds
+		members[operatorNode].IsDirectory = true
 		for index := relayCount; index < memberCount; index++ {
 			members[index] = roster.Member{Keys: members[index].Keys}
 		}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/core/follower"
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -62,18 +64,41 @@ func (outbox *Outbox) reviewTokenMode(now clock.Instant, previous, head *chain.H
 	}
 }
 
+// reviewBitmap charges for a bitmap that has arrived after its activation, if its monitor may be corrupt. That one can vary
+// its bitmaps, so that the routes of the open windows show that their sender was among the nodes that got it late.
+func (outbox *Outbox) reviewBitmap(now clock.Instant) {
+	bitmap, previous := outbox.conditions.Bitmap, outbox.reviewedBitmap
+	outbox.reviewedBitmap = reviewedBitmap{bitmap, now.Network}
+	if bitmap == nil || previous.bitmap == nil || bitmap.Serial() == previous.bitmap.Serial() ||
+		bitmap.GetActivation() > previous.at || bitmap.IsFromOperator(outbox.Roster) {
+		return
+	}
+	outbox.chargeSplit(now.ToLocal(bitmap.GetActivation()).Add(-schedule.NewTimetable(outbox.Roster.Parameters).GetMaxReleaseDelay()))
+}
+
+// reviewedBitmap is the bitmap that was in use at the latest reviewBitmap.
+type reviewedBitmap struct {
+	bitmap *availability.Bitmap
+	at     clock.Network
+}
+
 // chargeTokenSplit charges the bursts that have started within a tokenSplit, once that has ended.
 func (outbox *Outbox) chargeTokenSplit(now clock.Local) {
 	split := outbox.tokenSplit
 	if split.until == 0 || now < split.until {
 		return
 	}
+	outbox.chargeSplit(split.from)
+	outbox.tokenSplit = tokenSplit{}
+}
+
+// chargeSplit charges each channel that has started a burst since from.
+func (outbox *Outbox) chargeSplit(from clock.Local) {
 	isCharged := map[message.Tag]bool{}
 	for _, sent := range outbox.entries {
-		if tag := sent.Receipt.Tag; sent.burstStartedAt >= split.from && outbox.isAnonymous(sent) && !isCharged[tag] {
+		if tag := sent.Receipt.Tag; sent.burstStartedAt >= from && outbox.isAnonymous(sent) && !isCharged[tag] {
 			outbox.chargeChannel(tag, evenSplitBits)
 			isCharged[tag] = true
 		}
 	}
-	outbox.tokenSplit = tokenSplit{}
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// deductedShare of all members may stay online without being honest: the colluders, and those that the monitor has yet to notice.
 	deductedShare = 0.25
-	// A corrupt monitor can list offline relays as online. So the meter assumes at least the churn of a network
+	// A bitmap misses short outages, and the members that do not relay. So the meter assumes at least the churn of a network
 	// whose offline tenth is replaced once in assumedChurnInterval.
 	assumedChurnInterval = time.Hour
 	// meterInterval is the least time after which a retry counts as a new observation.
@@ -30,7 +30,7 @@ type meter struct {
 	// Other members send no heartbeats, and so never count.
 	isSuspect []byte
 	// The shares are those of the honest members that remain. countedShare follows from isSuspect, and unobservedShare from the
-	// observations without a bitmap. independentShare applies if other members were offline at each observation.
+	// observations without a bitmap of the operator's node. independentShare applies if other members were offline at each observation.
 	countedShare, unobservedShare, independentShare float64
 	// assumedShare follows from assumedChurnInterval.
 	assumedShare float64
@@ -47,7 +47,9 @@ func (previous *meter) addObservation(now clock.Network, members *roster.Roster,
 	next.observedAt = now
 	next.assumedShare *= 1 - replacedShare*(1-roster.OnlineHonestShare)
 	if bitmap.IsCurrent(now) {
-		addBitmap(&next, members, bitmap)
+		if addBitmap(&next, members, bitmap); !bitmap.IsFromOperator(members) {
+			next.unobservedShare *= roster.OnlineHonestShare // It may list offline relays as online, so it can only raise the charge.
+		}
 	} else {
 		next.unobservedShare *= roster.OnlineHonestShare
 		next.independentShare *= roster.OnlineHonestShare

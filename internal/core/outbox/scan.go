@@ -95,6 +95,7 @@ func (outbox *Outbox) followChain(now clock.Instant) {
 	outbox.advanceSearches()
 	outbox.scanStoredCheckpoints()
 	outbox.chargeTokenSplit(now.Local)
+	outbox.reviewBitmap(now)
 }
 
 // confirmListing reports whether the chain has pending at its stored position. If not, a crash has
