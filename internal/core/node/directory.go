@@ -14,7 +14,7 @@ import (
 func (node *Node) createDirectory(config Config, random *rand.Rand) {
 	node.directory = directory.New(directory.Config{
 		Inbox: node.inbox, Storage: config.DirectoryStorage, Random: random, Output: &node.output, GetFloodReport: node.getFloodReport,
-		IsFaultyMonitor: node.isFaultyMonitor, IsSigningBitmaps: node.availability.IsSigningBitmaps,
+		IsFaultyMonitor: node.availability.IsFaultyMonitor, IsSigningBitmaps: node.availability.IsSigningBitmaps,
 		IsTokenBound: func(spent message.Token, id message.ID) bool {
 			return config.TokenScheme != nil && config.TokenScheme.IsBound(spent, id)
 		},
