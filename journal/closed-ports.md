@@ -22,3 +22,6 @@ most of 25. No test depends on the outbox.
 leaving all out would exceed the fault bound, and the desk would still lack a majority.
 
 **Tests.** `TestLostPortForwardingIsReported`, `TestPortWarningFollowsThePortDespiteLiars`, `TestSurveyDoesNotCountOfflineRelays`.
+
+**Why that desk cannot send.** Five of nine relays that it cannot reach are beyond `fault_bound`. It sees exactly what it would see on the small side of a partition, where it must not take a majority for proven.
+The four could pass on the answers of the five, but the desk's trees and links would still lack most relays. Restoring the forwarding ends the state, and no tip is lost meanwhile, because the desk answers busy.

@@ -22,6 +22,8 @@ the retry delay is minutes long, and successors wait behind them.
 
 Listing pairs whole would improve only those 500 s. The monitor needs evidence that does not depend on the median debt, such as the losses of each edge.
 
-Each change of the core moves those runs, and few seeds show the bug: at one commit none of 42 to 97 did. With seed 18, 14 tips are pending after 20 minutes, and with seed 23 one takes 1,350 s.
+**Why debts cannot tell them apart.** An honest relay's probe ends at the first colluder, and a colluder's probe frames two honest relays. Each loss thus has one colluder and two honest parties, and there are twice as many honest relays.
+A trace shows nine debts of the same size, and 1 to 6 nats against each colluder, because colluders pass the probes of the first layer. The three are the only relays that together touch every loss, so a search for such a set is the next thing to try.
 
-Expected failure: `TestOpenSchedulesKeepThePromises`.
+Few seeds of the schedule kept tips pending, and each change of the core moved them. The expected failure `TestMonitorRemovesThreeFramersOfNineRelays` therefore shows the cause instead:
+with 4 of 16 seeds, hops fail beyond `fault_bound` for over a minute.
