@@ -87,7 +87,10 @@ func checkTwoServices(t *testing.T, router *router, invitation, encoding string)
 func checkServiceDisconnectsLater(t *testing.T, router *router, invitation string) {
 	connectedPath := router.startTwoServices("utf-8")
 	router.desk.run("treecast", "join", "--relay", "yes", invitation)
+	router.setForwarding(0, "", "tcp", "udp") // The inbound link then needs the node's own mapping.
 	router.startRelay()
+	waitUntil(router.ctx, t, "both ports are mapped", func() bool { return router.countForwardingRules() == 2 })
+	time.Sleep(time.Second) // The mock sets both rules at each request.
 	connectedPath.Store("/first")
 	router.setForwarding(0, "", "tcp", "udp")
 	waitUntil(router.ctx, t, "the node maps its port on the other service", func() bool {
