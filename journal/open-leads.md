@@ -26,11 +26,8 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 ## The operator's tools
 
-- With 11 relays, the 1,000th member lowers `max_channel_length` from 3 to 1, which ends all open channels.
 - Three repaired relays were still excluded after 60 s, in one run.
-- Once, with swapped indexes and a new key at the standby, `list` showed a name as revoked while its placeholder stayed a member. `revoke` had exited with 1.
-- By reading: a new signing key may still undo a standby's revocation if the host reaches only 1 or 2 relays, and a `rotate directory` that fails after writing its key leaves `key_pending`.
-  `checkNotLowered` sees only the present command. A standby publishes at its start, so after a drill the primary needs `recover`.
+- By reading, `recover` cannot see a `set` that equals the default of the present size. The other values may then fail the check of anonymity, so that rosters omit one, with the warning `parameters_ignored`.
 
 ## The lab
 
@@ -41,7 +38,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 From reading:
 
-- A node without a join service uses other `.nonce` and `.sessions` files while it runs with its previous key.
 - If `inbox/history` cannot be saved, a restart changes the order under an open search. Gap entries move above the history that they belong to, and a reordered search can return `limit` + 1 entries.
 - `tail` at a joining node exits with 75.
 
@@ -56,16 +52,12 @@ From reading, unless a run is named:
 - After an outage of 60 hours, an expired tip stayed pooled for 55 s before it was accepted, in one simulation.
 - A repeated post has the same `Idempotency-Key` but can have another body, and `forward --match ''` posts every tip.
 - Plain `inbox` has one file per address, so a tab of a read-only token gets the latest command's rights at a reload.
-- The operator's `ready` gauge depends on `checking_channels`.
-- At round trips of 750 and 900 ms, `join` failed the upload test on an unlimited link, in one run. At 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
+- At round trips of 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
-- A postponed `rotate directory` prints that it has created a key. An undo keeps a thief's huge `history_mib`, and UPnP stays on a service that disconnects later.
 - `appoint` during a single directory's restart rebuilt the index without waiting, in one run. With 6 of 10 relays running, it took 38 s or more.
 - A delay of 5 ms per read of `directory.db` nearly halted the chain at 40 tips/s, while all four directories were `live`.
 - `parseBodies` strips unbound tokens whether or not the revised rules apply, so a corrupt leader may split directories of two releases. A restarted directory may accept a handover with a stale head.
 - One run returned `listed` for a fresh tip under load, with four of eight nodes damaged.
-- A thief who always keeps a roster pending may block a new signing key.
-- `checkPortMapping` in the router's test looks for a text that `join` always prints.
 
 ## Not run
 

@@ -18,7 +18,7 @@ The operator's `--stolen` and `--undo` exempt the serials of the retired keys.
 
 The merge showed one more hole: adopting another copy's roster listed a key again that this registry had revoked and replaced. Each desk's record now keeps its retired keys.
 
-**Limit.** The list has 32 IDs, and an older one counts as included. So a copy that has signed 32 more revoking rosters than the network is accepted. While it is cut off, each of those `revoke`
+**Limit.** The list has 32 IDs, and an older one counts as included. So [a copy that has signed 32 more revoking rosters](bugs/long-fork-undoes-revocation.md) than the network is accepted. While it is cut off, each of those `revoke`
 commands fails, unless the operator has confirmed that no network runs.
 
 **Cost.** A roster grows by up to 144 bytes. A desk that alone got a lost host's revocation or change of key sends nothing until the operator repeats or merges it; it used to drop that revocation silently.

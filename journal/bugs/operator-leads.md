@@ -13,6 +13,9 @@
 | The `ready` gauge showed that the operator's node had channels | It copied the node's readiness | It ignores `checking_channels` | `TestReadinessDoesNotShowThatTheNodeHasChannels` |
 | While the operator's node ran with its previous key, its outbox looked restored, and its web sessions were gone | Both files were named after `key_file` | They keep the main key's names | `TestKeyChanges/DirectoryPassesOnARosterThatIsInForce` |
 | At round trips of 750 and 900 ms, the upload test failed on an unlimited link, in a run | TCP's slow start takes 9 round trips of the test's 8 s | The timeout grows by 12 round trips. This was tested only on a model of the slow start | `TestSlowStartOnALongPathPassesTheUploadTest` |
+| A `join` directly after `recover --no-network` got 503, in a run | The publisher reported the confirmation only after its own wait for the directories | The join reads it too | `TestJoinDirectlyAfterANoNetworkConfirmationNeedsNoQuorum` |
+| The service overtook a roster of which it heard during a listing | It checked only before the listing | It checks again | `TestRosterThatTheNodeHearsOfDuringAListingIsNotOvertaken` |
+| A restored host with a slow clock could not retire the network's signing key | The new key's serials came from the clock alone | They also exceed the node's newest roster | `TestNewKeyOfARestoredHostWithASlowClockRetiresTheNetworksKey` |
 | Purging the Debian package left its units enabled | `postrm` removed no link | It does | None; checked by hand |
 
 These leads are no bugs:

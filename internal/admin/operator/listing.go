@@ -277,8 +277,16 @@ func (server *server) checkMayAdmit(ctx context.Context, claim []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
 	listed, err := server.readListedVersion(ctx, state, true)
-	if err != nil {
+	if err != nil && server.hasNoNetworkConfirmation() {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return server.checkCanFollow(listed)
+}
+
+// hasNoNetworkConfirmation also sees one that the publisher has yet to report, because it waits for the directories too.
+func (server *server) hasNoNetworkConfirmation() bool {
+	network, err := server.operator.ReadNetwork()
+	return err == nil && network.IsAlone && time.Now().Before(network.AloneExpiry) || server.state.Load().isAlone
 }

@@ -79,3 +79,26 @@ func TestRostersOfAnUndoNeedNoQuorumOfTheDirectoriesThatTheThiefHasRevoked(t *te
 		}
 	})
 }
+
+func TestJoinDirectlyAfterANoNetworkConfirmationNeedsNoQuorum(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		mock, service := startMockChain(f)
+		secret := f.invite("North", time.Hour).Invitation.Secret
+		mock.isUnreachable = true
+		checkError(t, service.checkMayRedeem(t.Context(), secret), "no quorum")
+		checkNoError(t, errors.Join(f.ConfirmNoNetwork(), service.checkMayRedeem(t.Context(), secret)))
+	})
+}
+
+func TestRosterThatTheNodeHearsOfDuringAListingIsNotOvertaken(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		mock, service := startMockChain(f)
+		service.exchangeRegistry = func(ctx context.Context, caller appointment.Caller, epoch *chain.Epoch, change *chain.RegistryChange) (chain.RegistryVersion, error) {
+			service.monitor.recordStatus(newLinkedStatus(true, 2))
+			return mock.exchangeRegistry(ctx, caller, epoch, change)
+		}
+		if serial := f.requestRoster(service).Serial; serial != 1 {
+			t.Errorf("the service has signed roster %d, although the network has another roster 2", serial)
+		}
+	})
+}

@@ -268,6 +268,9 @@ func (operator *Operator) replaceSigningKey(operatorKeyFile string, isStolen boo
 			// The number of keys since the backup is unknown, but less than one per second.
 			network.FirstSkippedSerial = cmp.Or(network.FirstSkippedSerial, generation*serialsPerSigningKey)
 			generation = max(generation, uint64(time.Now().Unix()))
+			if len(rosters) > 0 { // This host's clock may be behind the one that dated that roster's key.
+				generation = max(generation, rosters[0].Serial/serialsPerSigningKey+1)
+			}
 		}
 		// A rotation between a restoration and Recover is a step after a break-in.
 		network.IsRetiredKeyStolen = isStolen || network.IsRestored || network.IsRetiredKeyStolen && network.Serial < network.MinSerial

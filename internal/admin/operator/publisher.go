@@ -115,6 +115,9 @@ func (server *server) pollRegistry() {
 		})
 		if state.isAlone {
 			state.unspreadCount = 0
+			confirmed := *previous
+			confirmed.isAlone = true
+			server.state.Store(&confirmed)
 		}
 	}
 	state.isAlone = state.isAlone && (!contact.isInNetwork || contact.provenAt.Before(state.aloneSince)) && !state.network.IsRestored
@@ -164,7 +167,8 @@ func (server *server) finishReadmission(state *publication, contact contact) err
 // listAndPublish signs a roster, if isRosterDue, only while the chain follows this registry. So an outage uses up no serials.
 func (server *server) listAndPublish(state *publication, isRosterDue bool) error {
 	if view := server.monitor.getContact().chain; state.needsListing(view) || isRosterDue && view.isIndependent() {
-		if err := server.listChanges(state, isRosterDue); err != nil {
+		// The node may hear of a later roster during the listing.
+		if err := cmp.Or(server.listChanges(state, isRosterDue), server.checkMayPublish(state, server.monitor.getContact())); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestOutdatedRegistryMergesARosterWithALowerSerial(t *testing.T) {
@@ -72,4 +74,18 @@ func TestRefusalOfAKeyNamesTheRegistrysRevocations(t *testing.T) {
 	if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); !isRefusal || len(refusal.Revocations.IDs) != 1 || !refusal.Revocations.Covers(revoking.Header) {
 		t.Errorf("the error is %#v; expected a refusal with one revocation", err)
 	}
+}
+
+func TestForkWithManyMoreRevocationsUndoesNone(t *testing.T) {
+	f := newFixture(t)
+	standby := f.restoreBackup()
+	checkNoError(t, standby.Revoke([]string{"0"}))
+	revoking := standby.publishRoster()
+	checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+	var outdated *roster.Roster
+	for range roster.MaxRevocationIDCount + 1 {
+		f.joinAndCheckIn(f.rotate("1"))
+		outdated = f.publishRoster()
+	}
+	knownbug.ExpectFailure(t, "long-fork-undoes-revocation", describeUndoneRevocation(revoking, outdated))
 }

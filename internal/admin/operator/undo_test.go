@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
 )
 
 func TestStolenKeyThatKeepsPublishingIsRetired(t *testing.T) {
@@ -102,4 +103,18 @@ func TestRepeatedUndoOutgrowsARosterThatTheThiefHasAddedMeanwhile(t *testing.T) 
 	if checkNoError(t, longer.CheckUpdate(next.Certificate())); next.ActiveCount() != 5 || !next.IsActive(1) {
 		t.Errorf("%d members are active; expected the backup's 5", next.ActiveCount())
 	}
+}
+
+func TestNewKeyOfARestoredHostWithASlowClockRetiresTheNetworksKey(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	operatorKey, err := config.ReadOperatorKey(f.GetOperatorKeyFile())
+	checkNoError(t, errors.Join(err, f.update(func(registry *registry) error {
+		registry.delegate(operatorKey, uint64(time.Now().Add(time.Hour).Unix()))
+		return nil
+	})))
+	f.publishRoster()
+	checkNoError(t, errors.Join(restored.ImportRoster(f.GetRosterFile()), restored.ReplaceStolenSigningKey(f.GetOperatorKeyFile())))
+	_, err = restored.Recover(true)
+	checkNoError(t, err)
 }
