@@ -54,9 +54,6 @@ From reading, unless a run is named:
 - Plain `inbox` has one file per address, so a tab of a read-only token gets the latest command's rights at a reload.
 - At round trips of 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
-- `appoint` during a single directory's restart rebuilt the index without waiting, in one run. With 6 of 10 relays running, it took 38 s or more.
-- A delay of 5 ms per read of `directory.db` nearly halted the chain at 40 tips/s, while all four directories were `live`.
-- `parseBodies` strips unbound tokens whether or not the revised rules apply, so a corrupt leader may split directories of two releases. A restarted directory may accept a handover with a stale head.
 - One run returned `listed` for a fresh tip under load, with four of eight nodes damaged.
 
 ## Not run
