@@ -109,10 +109,6 @@ func (s *state) advanceFloor() {
 		if laterSize -= oldest.Size; laterSize < s.parameters.HistorySize && header.ReplicatedTime.Sub(oldest.ReplicatedAt) <= s.parameters.HistoryDuration {
 			return
 		}
-		// An index that is rebuilt from the floor must cover every hour that stays open.
-		if oldest.BarHour > message.GetHour(header.ReplicatedTime) {
-			return
-		}
 		if oldest.End <= header.Import.End {
 			oldest.Time = cmp.Or(oldest.LoggedUntil, header.Import.Until)
 		}
