@@ -26,7 +26,8 @@ func (appointment Appointment) collectCompleteReports(ctx context.Context, surve
 		}
 		// Only a relay that may have a later head is undecided about the position after the head.
 		position := survey.Head.Listed.End
-		if _, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded)); lacksQuorum && !appointment.DiscardsHistory {
+		_, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded))
+		if lacksQuorum && !appointment.DiscardsHistory {
 			position = min(position, survey.findHeldEnd(survey.Head))
 		}
 		// A busy disk can make a relay miss a call, so its last report counts up to the deadline.
@@ -36,35 +37,36 @@ func (appointment Appointment) collectCompleteReports(ctx context.Context, surve
 		})
 		decided := slices.DeleteFunc(survey.listAnswering(sample), func(relay roster.Index) bool { return slices.Contains(undecided, relay) })
 		isComplete := len(undecided) == 0 || isOverdue && 2*len(decided) > len(sample) && position >= survey.Head.ReplicatedEnd
-		if isComplete && (isOverdue || !appointment.awaitsIndex(survey)) {
+		holders := appointment.listPossibleIndexHolders(survey, lacksQuorum)
+		if isComplete && (isOverdue || len(holders) == 0) {
 			return nil
 		}
-		if wait.Sleep(ctx, pollInterval) == nil {
-			continue
+		if !isOverdue {
+			survey.callRelays(ctx, holders, Request{})
 		}
-		if isComplete {
-			return fmt.Errorf("no directory has shown its index yet, so nothing is signed: %w", context.Cause(ctx))
+		if wait.Sleep(ctx, pollInterval) != nil && !isComplete {
+			return fmt.Errorf("%d relays, such as %s, still read their disks for position %d, so nothing is signed; repeat the command: %w",
+				len(undecided), appointment.DescribeMember(undecided[0]), position, context.Cause(ctx))
 		}
-		return fmt.Errorf("%d relays, such as %s, still read their disks for position %d, so nothing is signed; repeat the command: %w",
-			len(undecided), appointment.DescribeMember(undecided[0]), position, context.Cause(ctx))
 	}
 }
 
-// awaitsIndex reports whether the index would be rebuilt although a directory that is starting may have it.
-func (appointment Appointment) awaitsIndex(survey *Survey) (isUndecided bool) {
-	if appointment.DiscardsHistory || appointment.RebuildsIndex {
-		return false
+// listPossibleIndexHolders returns the directories that may be restarting, unless the index is at hand or not needed.
+func (appointment Appointment) listPossibleIndexHolders(survey *Survey, lacksQuorum bool) (holders []roster.Index) {
+	if appointment.DiscardsHistory || appointment.RebuildsIndex || survey.Head.Listed.End <= survey.Head.IndexStart {
+		return nil
 	}
 	for _, term := range survey.Epoch.ListTermsFrom(survey.Head.Epoch) {
 		for _, directory := range term.Directories {
-			report := survey.reports[directory.Member]
-			if report.coversIndex(directory, survey.Head) {
-				return false
+			switch report, isSilent := survey.reports[directory.Member], survey.errors[directory.Member] != nil; {
+			case !isSilent && report.coversIndex(directory, survey.Head):
+				return nil
+			case !isSilent && report.IsIndexUndecided, isSilent && lacksQuorum && !appointment.IsRevoked[directory.Member]:
+				holders = append(holders, directory.Member)
 			}
-			isUndecided = isUndecided || report.IsIndexUndecided && survey.errors[directory.Member] == nil
 		}
 	}
-	return isUndecided
+	return holders
 }
 
 // coversIndex reports whether the report is that of directory, and shows the index of base.

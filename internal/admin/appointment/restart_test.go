@@ -38,19 +38,27 @@ func TestAppointmentJustAfterARestartOfAllRelaysVoidsNoHistory(t *testing.T) {
 }
 
 func TestAppointmentAwaitsTheIndexOfADirectoryThatIsStarting(t *testing.T) {
-	network := startFakeNetwork(t)
-	network.setChains(3, "aaa", "aaa")
-	network.mutex.Lock()
-	reportCount := 0
-	network.relays[0].editReport = func(report *Report) {
-		if reportCount++; reportCount < 6 {
-			report.Index, report.IsIndexUndecided = chain.Range{}, true
-		}
-	}
-	network.mutex.Unlock()
-	epoch, err := network.publishEpoch(1)
-	if checkNoError(t, err); epoch.IndexSource != chain.IndexInherited {
-		t.Errorf("the index source is %d; expected the inherited index", epoch.IndexSource)
+	for name, editReport := range map[string]func(*Report){
+		"reading": func(report *Report) { report.Index, report.IsIndexUndecided = chain.Range{}, true },
+		"silent":  func(report *Report) { report.Error = "it is not running yet" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startFakeNetwork(t)
+			network.setChains(3, "aaa", "aaa")
+			network.mutex.Lock()
+			reportCount := 0
+			network.relays[1].report.Held = []chain.Range{{End: 3}}
+			network.relays[0].editReport = func(report *Report) {
+				if reportCount++; reportCount < 6 {
+					editReport(report)
+				}
+			}
+			network.mutex.Unlock()
+			epoch, err := network.publishEpoch(1)
+			if checkNoError(t, err); epoch.IndexSource != chain.IndexInherited {
+				t.Errorf("the index source is %d; expected the inherited index", epoch.IndexSource)
+			}
+		})
 	}
 }
 

@@ -71,13 +71,21 @@ const (
 // Every release must compute the same checkpoints from one log, so a rule can change only by an entry of that log.
 func (s *state) hasRule(ruleBit uint8, quorum int) bool {
 	for _, known := range s.reporters {
-		if known.Report.BitmapSigners&ruleBit != 0 {
+		if known.Report != (report{}) {
 			quorum--
-		} else if known.Report != (report{}) {
-			return false
 		}
 	}
-	return quorum <= 0
+	return quorum <= 0 && s.countLackingRule(ruleBit) == 0
+}
+
+// countLackingRule returns the number of directories that have reported without ruleBit.
+func (s *state) countLackingRule(ruleBit uint8) (count int) {
+	for _, known := range s.reporters {
+		if known.Report != (report{}) && known.Report.BitmapSigners&ruleBit == 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func (newer *report) isAfter(older *report) bool {

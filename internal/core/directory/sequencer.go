@@ -181,6 +181,10 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 // parseBodies returns the valid messages among the first maxCount of a sequence of byte lists. They refer to encoded.
 func (seq *sequencer) parseBodies(encoded []byte, maxCount int) []*message.Message {
 	bodies := selectSigned(parseUnverified(seq.network, encoded, maxCount))
+	// The earlier release keeps every token. One report of it cannot select its rule, or a corrupt directory would.
+	if seq.state.countLackingRule(revisedRulesBit) > 1 {
+		return bodies
+	}
 	for index, body := range bodies {
 		// A verdict spends its token in every pool, so only the token's holder may attach it. The issuer's
 		// signature is not verified, because the token key is no function of the log.
