@@ -17,6 +17,8 @@ A desk that was away for 10 s lacked 520 and 480 accepted tips in two runs, with
 A lying relay can therefore delay an epoch by 15 s. After a real loss it can force the operator to pass `--discard-history`, as a false claim to hold the history always could.
 It waits for those 15 s too before it rebuilds an index that a silent or starting directory may have. A directory reports that it is restoring, and checks a handover against its replayed log. Relays of 25a6ab51 cannot report any of this.
 
+On real processes with reads of 100 ms, the desk lacked 841 of 1,207 accepted tips before the fix, and none of 1,187 after it, in one run each.
+
 **Tests.** `TestHoldingsNeverUnderstateTheDiskAfterARestart`, `TestAppointmentJustAfterARestartOfAllRelaysVoidsNoHistory`, `TestAppointmentAwaitsTheIndexOfADirectoryThatIsStarting`,
 `TestUndecidedRelaysBlockOnlyAnEpochThatCouldVoidAcceptedMessages` and `TestRestartedDirectoryNeverUnderstatesWhatItHasSigned`.
 

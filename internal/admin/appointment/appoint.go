@@ -123,11 +123,9 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 		}
 		relays := survey.listAllAnswering()
 		holder, isHandover := survey.findHandoverDirectory()
-		isHandover = isHandover && attemptCount < maxHandoverAttemptCount && !appointment.DiscardsHistory && !appointment.RebuildsIndex
-		if isHandover {
-			// The slowest relay has delayed the survey, and under load the head would be outdated by the next call.
-			survey.callRelays(ctx, []roster.Index{holder}, Request{PreparesHandover: true})
-		}
+		isHandover = isHandover && attemptCount < maxHandoverAttemptCount && !appointment.DiscardsHistory
+		// The slowest relay has delayed the survey, and under load any head would be outdated before the epoch has spread.
+		survey.callRelays(ctx, survey.listAnswering(ListMembers(survey.Epoch)), Request{PausesChain: true})
 		epoch, err := appointment.signEpoch(ctx, survey, recorded, directories, isHandover)
 		if err == nil {
 			err = errors.Join(survey.checkMajority(sample), context.Cause(ctx))

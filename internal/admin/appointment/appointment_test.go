@@ -110,7 +110,7 @@ func (network *fakeNetwork) answerRequest(member roster.Index, request Request) 
 	if request.NeedsKey {
 		_, relay.report.Key = getDirectoryKey(member)
 	}
-	if relay.isPaused = relay.isPaused || request.PreparesHandover; relay.isLoaded && !relay.isPaused {
+	if relay.isPaused = relay.isPaused || request.PausesChain; relay.isLoaded && !relay.isPaused {
 		network.appendCheckpoint(relay, 'a')
 		network.appendCheckpoint(relay, 'a')
 	}

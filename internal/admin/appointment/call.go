@@ -36,8 +36,8 @@ type Request struct {
 	NeedsKey bool `json:"needs_key,omitempty"`
 	// Epoch is an encoded epoch for the relay to adopt.
 	Epoch []byte `json:"epoch,omitempty"`
-	// PreparesHandover makes a single directory pause its chain. It takes NewOfflineSigner.
-	PreparesHandover bool `json:"prepares_handover,omitempty"`
+	// PausesChain precedes a new epoch, and makes a directory end no checkpoint for some seconds. It takes NewOfflineSigner.
+	PausesChain bool `json:"pauses_chain,omitempty"`
 	// Handover is an encoded result of chain.SignHandover, which the relay adopts only if CanHandOver holds.
 	Handover []byte `json:"handover,omitempty"`
 	// Position, if not nil, selects the checkpoint that lists it in place of the newest.
@@ -129,11 +129,17 @@ func (caller Caller) hasChanged(relay roster.Index, earlier *roster.Roster) bool
 	return entry.Keys.Identity != earlierEntry.Keys.Identity || entry.Address != earlierEntry.Address
 }
 
+// hasNewHost reports whether both the key and the address have changed. A thief may have the earlier host.
+func (caller Caller) hasNewHost(relay roster.Index, earlier *roster.Roster) bool {
+	entry, earlierEntry := caller.Roster.Member(relay), earlier.Member(relay)
+	return entry.Keys.Identity != earlierEntry.Keys.Identity && entry.Address != earlierEntry.Address
+}
+
 // CallRelay returns the relay's report, or its Error. A relay uses its new key and address only once they are in force.
 func (caller Caller) CallRelay(ctx context.Context, relay roster.Index, request Request) (Report, error) {
 	report, err := caller.callEntry(ctx, caller.Roster, relay, request)
 	for _, earlier := range caller.Earlier {
-		if err != nil && caller.hasChanged(relay, earlier) {
+		if err != nil && caller.hasChanged(relay, earlier) && (!request.NeedsKey || !caller.hasNewHost(relay, earlier)) {
 			report, err = caller.callEntry(ctx, earlier, relay, request)
 		}
 	}
@@ -192,7 +198,7 @@ func readRequest(session *tls.Conn, members *roster.Roster) (request Request, er
 		return request, err
 	case delegation.MaxSerial < members.Serial:
 		return request, fmt.Errorf("roster %d has retired the request's signing key", members.Serial)
-	case request.NeedsKey || request.PreparesHandover:
+	case request.NeedsKey || request.PausesChain:
 		return request, errors.New("only the operator key can appoint a directory")
 	}
 	return request, nil

@@ -51,14 +51,18 @@ func TestOnlyACompleteHandoverRefutesALoss(t *testing.T) {
 }
 
 func TestHandoverSucceedsIfTheChainIsFasterThanEachCall(t *testing.T) {
-	network := startFakeNetwork(t)
-	network.setChains(100, "aa", "aa")
-	network.mutex.Lock()
-	holder := &network.relays[0]
-	holder.report.IsSigning, holder.isLoaded, holder.prepareHandover = true, true, func() {}
-	network.mutex.Unlock()
-	epoch, err := network.publishEpoch(1, 2, 3, 4)
-	if checkNoError(t, err); epoch.LacksHandover() {
-		t.Error("the epoch is no handover")
+	for _, rebuildsIndex := range []bool{false, true} {
+		network := startFakeNetwork(t)
+		network.setChains(100, "aa", "aa")
+		network.mutex.Lock()
+		holder := &network.relays[0]
+		holder.report.IsSigning, holder.isLoaded, holder.prepareHandover = true, true, func() {}
+		network.mutex.Unlock()
+		appointment := network.newAppointment(1, 2, 3, 4)
+		appointment.RebuildsIndex = rebuildsIndex
+		epoch, err := appointment.Publish(t.Context())
+		if checkNoError(t, err); epoch.LacksHandover() {
+			t.Errorf("with RebuildsIndex %t, the epoch is no handover", rebuildsIndex)
+		}
 	}
 }

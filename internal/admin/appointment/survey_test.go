@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/transporttest"
 )
 
 func TestDirectoryThatHasFallenBehindIsNotLive(t *testing.T) {
@@ -113,4 +114,16 @@ func TestDirectoryThatCannotReportIsNotLive(t *testing.T) {
 			t.Errorf("the directory is %+v, and can hand over: %t; expected %s and true", survey.ListDirectories()[0], canHandOver, expected)
 		}
 	}
+}
+
+func TestHostThatIsBeingReplacedGivesNoDirectoryKey(t *testing.T) {
+	network := startFakeNetwork(t)
+	appointment := network.newAppointment(1)
+	appointment.Earlier = []*roster.Roster{network.Roster}
+	appointment.Roster = rostertest.SignUpdate(t, network.Operator, network.Roster, func(_ *roster.Header, members []roster.Member) []roster.Member {
+		members[1].Keys, members[1].Address = keys.NewMemberPrivate([keys.Size]byte{99}).Public(), transporttest.FindFreeAddresses(t, 1)[0]
+		return members
+	})
+	_, err := appointment.Publish(t.Context())
+	checkErrorText(t, err, "cannot get the directory key of member 1")
 }

@@ -58,7 +58,7 @@ type group struct {
 	poll       poll
 	reports    [chain.MaxDirectoryCount]receivedReport
 	reportedAt clock.Local
-	// sealsPausedUntil is set by PrepareHandover.
+	// sealsPausedUntil is set by PauseChain.
 	sealsPausedUntil clock.Local
 
 	budgets [chain.MaxDirectoryCount][kindCount]workBudget

@@ -62,17 +62,20 @@ func TestInterruptedTransferOfTheIndexResumes(t *testing.T) {
 	}
 }
 
-func TestOnlyASingleDirectoryPausesForAHandover(t *testing.T) {
+func TestPausedChainReplicatesNothingAfterItsHeadAndResumes(t *testing.T) {
 	t.Parallel()
-	for directoryCount, isPauseExpected := range map[int]bool{1: true, 4: false} {
+	for _, directoryCount := range []int{1, 4} {
 		c := newCluster(t, options{directoryCount: directoryCount})
 		c.runLoad(2 * time.Second)
 		leader, _ := c.findLeader()
-		head := *leader.Inbox.Chain.Head()
-		leader.PrepareHandover(c.now)
-		tips := c.runLoad(10 * time.Second)
-		if isPaused := leader.GetStatus().ComputedReplicatedEnd <= head.Listed.End; isPaused != isPauseExpected {
-			t.Errorf("with %d directories, the chain has paused: %t; expected %t", directoryCount, isPaused, isPauseExpected)
+		head, term := c.head, leader.GetTerm()
+		for _, h := range c.hosts {
+			h.PauseChain(c.now)
+		}
+		tips := c.runLoad(14 * time.Second)
+		if c.head.ReplicatedEnd > head.Listed.End || leader.GetTerm() != term {
+			t.Errorf("%d directories have replicated %d positions in term %d; expected at most %d in term %d",
+				directoryCount, c.head.ReplicatedEnd, leader.GetTerm(), head.Listed.End, term)
 		}
 		c.awaitReplicated(10*time.Second, tips...)
 	}

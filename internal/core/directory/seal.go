@@ -18,8 +18,8 @@ const (
 	idleReportInterval   = 500 * time.Millisecond
 	// A leader seals only with a quorum of reports that have arrived within maxReportAge. A stale Time would reject current hours.
 	maxReportAge = 2 * idleReportInterval
-	// handoverTimeout covers two calls of the operator at the longest round trip.
-	handoverTimeout = 15 * time.Second
+	// pauseTimeout covers two calls of the operator at the longest round trip.
+	pauseTimeout = 15 * time.Second
 )
 
 // receivedReport is a directory's latest authentic report to this one.
@@ -110,10 +110,10 @@ func (g *group) appendBodies(bodies []*message.Message) {
 	}
 }
 
-// PrepareHandover keeps a single directory from sealing, so that its head is still the newest when the next epoch arrives.
-func (directory *Directory) PrepareHandover(now clock.Local) {
-	if g := directory.group; g != nil && len(g.directories) == 1 {
-		g.sealsPausedUntil = now.Add(handoverTimeout)
+// PauseChain keeps this directory from sealing, so that the next epoch, which the operator is about to sign, voids nothing that is replicated.
+func (directory *Directory) PauseChain(now clock.Local) {
+	if g := directory.group; g != nil {
+		g.sealsPausedUntil = now.Add(pauseTimeout)
 	}
 }
 

@@ -54,10 +54,10 @@ func (g *group) getStallAge() time.Duration {
 	return g.now.Network.Sub(min(current.reporters[g.signer].Report.Clock, current.steady.Reported, g.Inbox.Chain.Head().Time.Add(signatureTimeout)))
 }
 
-// isStallExcused reports whether this directory lags or cannot report, or the relays hold up the chain.
+// isStallExcused reports whether this directory lags or cannot report, or the operator or the relays hold up the chain.
 func (g *group) isStallExcused() bool {
 	header, headHeight := &g.sequencer.state.header, g.Inbox.Chain.Head().Height
-	return !g.canReport() || header.Height+1 < headHeight ||
+	return !g.canReport() || g.now.Local < g.sealsPausedUntil || header.Height+1 < headHeight ||
 		isHalted(header) && headHeight >= header.Height && g.poll.provenHeight <= header.ReplicatedHeight
 }
 

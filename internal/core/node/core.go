@@ -83,8 +83,8 @@ type Core interface {
 	HandleEpoch(now clock.Local, epoch *chain.Epoch)
 	// HandleRegistryChange proposes change if this node is a directory. Status.Directory.Registry shows the result.
 	HandleRegistryChange(now clock.Local, change *chain.RegistryChange)
-	// PrepareHandover stops the chain for some seconds, or until the next epoch, if this node is its only directory.
-	PrepareHandover(now clock.Local)
+	// PauseChain keeps a directory from ending checkpoints for some seconds, or until the next epoch.
+	PauseChain(now clock.Local)
 
 	// GetStatus describes the node's health.
 	GetStatus(now clock.Local) Status

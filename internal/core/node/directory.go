@@ -43,8 +43,8 @@ func (node *Node) HandleRegistryChange(now clock.Local, change *chain.RegistryCh
 	node.directory.ProposeRegistryChange(node.advanceTime(now), change)
 }
 
-// PrepareHandover implements Core.
-func (node *Node) PrepareHandover(now clock.Local) { node.directory.PrepareHandover(now) }
+// PauseChain implements Core.
+func (node *Node) PauseChain(now clock.Local) { node.directory.PauseChain(now) }
 
 func listDirectoryWarnings(status directory.Status) []Warning {
 	switch {

@@ -68,8 +68,8 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 		}
 		daemon.driver.passEpoch(epoch)
 	}
-	if request.PreparesHandover {
-		daemon.driver.runEvent(func(now clock.Local) { daemon.driver.core.PrepareHandover(now) })
+	if request.PausesChain {
+		daemon.driver.runEvent(func(now clock.Local) { daemon.driver.core.PauseChain(now) })
 	}
 	if request.Handover != nil {
 		epoch, err := chain.ParseEpoch(request.Handover, operator)
