@@ -38,6 +38,11 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 From reading:
 
+- A `send --secret-file` with an unknown outcome records no `linked_count`, so its tip cannot be corrected after retention unless the command is repeated.
+- A retraction cancels an unsent tip only if the secret's file has `tip_id`, and never in the inbox. If the cancellation's write hangs, `retract` also broadcasts its reason.
+- Two concurrent commands with one new secret's file and idempotency key: the refusal of the first removes the secret that the second has used.
+- A rarely matching watch reports a gap at its first match after retention has passed `seen_cursor`, although an open page has counted every entry.
+- After the upgrade, `correct` is accepted for a tip whose retraction the previous release's retention had removed.
 - If `inbox/history` cannot be saved, a restart changes the order under an open search. Gap entries move above the history that they belong to, and a reordered search can return `limit` + 1 entries.
 - `tail` at a joining node exits with 75.
 

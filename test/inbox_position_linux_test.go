@@ -1,6 +1,7 @@
 package test
 
 import (
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -95,4 +96,29 @@ func TestInboxCountsACorrectionWithAnUnknownOutcome(t *testing.T) {
 	f.fillField("#author-text", "text")
 	f.activateControl("#correct")
 	f.waitForText("#author-counts", "linked_count 3 last_revision 2")
+}
+
+func TestInboxKeepsAnAnswersDraftAndTheTextOfAFailedCorrection(t *testing.T) {
+	f := startSendingTest(t)
+	f.proxy.setInterceptor("GET /v1/replies", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_, _ = io.WriteString(writer, `{"replies":[{"id":"a","kind":"question","accepts_answers":true,"payload":"d2hvPw=="}],"next_cursor":""}`)
+	})
+	secretText := appendChecksum(client.NewSecret())
+	f.findReplies(secretText)
+	f.waitForText("#replies", "who?")
+	f.fillField("#replies textarea", "draft")
+	f.fillField("#secret", secretText+" linked_count 1")
+	if draft := evaluateScript[string](f.browser, `document.querySelector('#replies textarea')?.value ?? ''`); draft != "draft" {
+		t.Errorf("the answer is %q after the count was added to the secret", draft)
+	}
+
+	f.proxy.setInterceptor("POST /v1/broadcasts", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_, _ = io.WriteString(writer, `{"id":"a","state":"failed"}`)
+	})
+	f.fillField("#author-text", "my correction")
+	f.activateControl("#correct")
+	f.waitForText("#author-outcome", "could not confirm")
+	if text := evaluateScript[string](f.browser, `document.getElementById('author-text').value`); text != "my correction" {
+		t.Errorf("the field has %q after the failure; expected the correction", text)
+	}
 }

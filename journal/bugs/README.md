@@ -73,11 +73,13 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Closing a channel left its tag in the outbox](closed-channel-tag-stays-on-disk.md)
 - [Closing the connection cancelled a broadcast in large networks](closed-connection-cancels-broadcast.md)
 - [After a restart, an ended feed took the anonymous queue and trees](closed-feed-blocks-tips-after-restart.md)
+- [A neighbor that closed each link kept a withheld roster in force](closed-links-keep-withheld-roster.md)
 - [After a restart, closing an exhausted channel left its tag on the disk](closure-after-restart-keeps-tag.md)
 - [On a full disk, a feed with many pending tips could not be closed](closure-exceeds-erasure-reserve.md)
 - [A closure reported a key as erased that a pending tip still held](closure-keeps-renewal-key.md)
 - [A repeated request was answered from a change that was never stored](closure-reported-before-write.md)
 - [Colluders among five relays could name a desk's cause, and clones went unnoticed](colluders-choose-diagnosis.md)
+- [Colluding neighbors could keep a budgeted desk from retrying its tip](colluders-hold-declined-tip.md)
 - [Colluders can end channels early (open)](colluders-shorten-channels.md)
 - [No checker looked at the colluders' own tips](colluders-tips-go-unchecked.md)
 - [The comparison gave up on tips in three cases](comparison-drops-tips.md)
@@ -85,12 +87,14 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A corrupt leader could omit tips for ever](corrupt-leader-evades-suspicion.md)
 - [Roster updates aligned all cover windows](cover-windows-synchronized.md)
 - [Accepted IDs outlasted their erasure](crash-after-acceptance-keeps-id.md)
+- [A crash lost the charge of a channel's last window](crash-loses-charges.md)
 - [A crash during a write on a full disk lost the erasure's reserve](crash-loses-erasure-reserve.md)
 - [A crash with an immediate restart ended active anonymous channels](crash-restart-ends-channel.md)
 - [A cut-off relay forwarded a cell twice](cut-off-relay-forwards-replays.md)
 - [A damaged claim refused a valid invitation, and was never reported](damaged-claim-is-silent.md)
 - [One changed bit in `directory.db` exhausted the node's memory](damaged-directory-page-exhausts-memory.md)
 - [A damaged last commit was truncated as a torn tail](damaged-last-commit-is-truncated.md)
+- [One bad sector in the manifest cost a desk its whole inbox](damaged-manifest-prevents-start.md)
 - [A damaged mirror of a key file was never replaced](damaged-mirror-is-kept.md)
 - [The search after a start skipped a damaged record](damaged-record-reuses-sequence.md)
 - [`backup` copied a damaged `roster.bin`](damaged-roster-spoils-backups.md)
@@ -109,8 +113,10 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A directory that restarted with a fast clock postdated its log for good](directory-postdates-its-log.md)
 - [A second `rotate directory` destroyed the published key](directory-rotated-twice.md)
 - [Stopping the service just after `rotate directory` cut the operator off](directory-rotation-interrupted.md)
+- [A directory that could not report was shown as `live`](directory-that-cannot-report-is-live.md)
 - [A restart just after an epoch without history held tips for up to an hour](discarded-history-prolongs-hold.md)
 - [A desk on a satellite link never sent a tip](distant-desk-never-sends.md)
+- [One slow relay made `appoint` skip the handover](distant-relay-defeats-handover.md)
 - [The documented way to mark a restored snapshot did nothing](documented-stamp-reset-is-ignored.md)
 - [A gap took its append time from a doubtful network time](doubtful-time-dates-gap.md)
 - [An interrupted `join` of the second release could not be repeated after the upgrade](draft-lost-in-upgrade.md)
@@ -129,7 +135,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
 - [An epoch started after heights that had no quorum](epoch-after-an-unsigned-height.md)
 - [An epoch below the nodes' floor reordered a channel and left tips pending](epoch-below-the-floor.md)
-- [Open: an epoch needs a checkpoint that only colluders hold](epoch-needs-withheld-checkpoint.md)
+- [An epoch needed a checkpoint that only colluders held](epoch-needs-withheld-checkpoint.md)
 - [`appoint` right after `recover` stopped the service](epoch-undoes-recovery.md)
 - [Desks disagreed on two corrections with the same revision](equal-revisions-divide-desks.md)
 - [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
@@ -159,6 +165,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Failed reads raised no `log_unreadable`](failed-read-raises-no-warning.md)
 - [A renewed tip that failed blocked its channel for a day](failed-renewal-loses-successor.md)
 - [The Go client classified a delivered tip as not sent](failed-tip-reported-as-not-sent.md)
+- [A tip that had left could be cancelled after failed writes and a crash](failed-write-permits-false-cancellation.md)
 - [Directories that signed nothing were shown as `live`](failing-directory-shown-live.md)
 - [A fake load let a series of single tips name its desk](fake-load-links-single-tips.md)
 - [Two liars in a large outage gave running relays false gaps](false-claims-cause-time-gap.md)
@@ -175,11 +182,11 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk dropped most of its first stock of tokens after an outage](first-stock-dropped-after-outage.md)
 - [Two tests that failed by chance](flaky-tests.md)
 - [In a flood, a node with one honest neighbor got tips 2 minutes late](flood-delays-tips-with-one-holder.md)
-- [Open: a flood keeps a desk with a download budget backlogged](flood-keeps-budget-desk-backlogged.md)
-- [Open: a flood keeps a stored public tip pending](flood-keeps-public-tip-pending.md)
+- [Open: after a discarded history, a flood is not rationed, and keeps a desk with a download budget backlogged](flood-keeps-budget-desk-backlogged.md)
+- [A flood kept a stored public tip pending](flood-keeps-public-tip-pending.md)
 - [A flood made the audits take honest relays for colluders](flood-raises-audit-level.md)
 - [The floor passed a tip as soon as it was replicated](floor-passes-tip-at-replication.md)
-- [Open: the floor can pass a tip before its history has ended](floor-passes-within-the-history.md)
+- [The floor passed a tip before its history had ended](floor-passes-within-the-history.md)
 - [`Follow` hung on a stalled stream](follow-hangs-on-stalled-stream.md)
 - [`Follow` repeated a request that could never succeed](follow-hides-request-errors.md)
 - [A nonce file of another user made every write of the outbox fail](foreign-nonce-file-blocks-outbox.md)
@@ -187,7 +194,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
 - [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
 - [A node that missed heights missed a fork](fork-across-missing-heights.md)
-- [Open: A fork within one epoch can lose a tip without a gap](fork-loses-tip-without-a-gap.md)
+- [A fork within one epoch lost a tip without a gap](fork-loses-tip-without-a-gap.md)
 - [The first epoch's directory could go on signing bitmaps alone](former-single-directory-signs-alone.md)
 - [The documented skip did not pass a `reset` gap](forward-cannot-skip-reset.md)
 - [`forward` ignored a `Host` header](forward-drops-host-header.md)
@@ -232,6 +239,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The inbox said "No tips yet" although it had muted ones](inbox-denies-muted-tips.md)
 - [A closed dialog hid a failure, or denied a sent answer](inbox-dialog-loses-outcome.md)
 - [The inbox exceeded a tip's limit, and repeated a revision](inbox-discards-secret-counts.md)
+- [The inbox discarded an answer's draft, and the text of a failed amendment](inbox-discards-texts-of-replies.md)
 - [A double click erased a secret, cancelled a tip or skipped a confirmation](inbox-double-click-hits-other-control.md)
 - ["Edit again" put a tip into whichever channel was selected](inbox-edit-again-changes-channel.md)
 - ["Edit again" destroyed an unsent tip](inbox-edit-again-loses-tip.md)
@@ -255,10 +263,11 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Six visible inbox windows hung sending](inbox-windows-exhaust-connections.md)
 - [`catching_up` was false while the log was incomplete](incomplete-log-reported-as-complete.md)
 - [The search index could lose one tip of a channel](index-loses-highest-posting.md)
+- [An interrupted transfer of the index started again](index-transfer-restarts.md)
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
 - [`operator init` replaced an existing operator key](init-overwrites-operator-key.md)
 - [Keys of inline faults were not validated](inline-fault-keys-are-ignored.md)
-- [Open: sequential inode numbers count a desk's submissions](inode-numbers-count-submissions.md)
+- [Sequential inode numbers counted a desk's submissions](inode-numbers-count-submissions.md)
 - [Two schedules of a feed failed in some runs](intermittent-feed-failures.md)
 - [An outage during a catch-up buried the tips from that outage](interrupted-catch-up-buries-tips.md)
 - [An interrupted `directories replace` could not be repeated](interrupted-replacement-cannot-repeat.md)
@@ -319,7 +328,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [At a low issue rate, some members got no token](low-issue-rate-starves-members.md)
 - [A quorum of liars made a returning node skip history](lying-quorum-skips-history.md)
 - [Open: a snapshot of a whole desk can reuse a sequence if a new epoch voids its first use](machine-snapshot-reuses-sequence.md)
-- [Open in part: recorded cells can be replayed after a majority's time steps back](majority-step-allows-replays.md)
+- [Recorded cells could be replayed after a majority's time steps back](majority-step-allows-replays.md)
 - [A repeated marker could link an answer to a correction](markers-repeat.md)
 - [`matrix` hid broken promises](matrix-hides-violations.md)
 - [A neighbor's wrong clock dated a desk's log in the future](minority-time-dates-log-in-future.md)
@@ -340,15 +349,16 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk that became a relay claimed the tips that it had skipped](new-relay-claims-skips.md)
 - [Relays that joined together never delivered an older channel](new-relays-drop-old-channel.md)
 - [A tip with many missing predecessors waited for the whole catch-up](new-tips-wait-for-catch-up.md)
-- [A flood blocks restarted desks while a new monitor lacks the token key](no-issuer-after-a-replacement.md)
+- [A flood blocked restarted desks while a new monitor lacked the token key](no-issuer-after-a-replacement.md)
 - [With four directories, `recover --no-network` on a backup undid a revocation](no-network-backup-undoes-revocation.md)
 - [The service discarded the confirmation of `recover --no-network`](no-network-confirmation-discarded.md)
 - [After `recover --no-network`, a later `recover` dropped a revocation](no-network-drops-revocation.md)
 - [After `recover --no-network`, a host could sign more rosters than its standby skips](no-network-exceeds-serial-gap.md)
-- [Open: false confirmations on a partitioned host can undo its standby's revocations](no-network-fork-undoes-revocation.md)
+- [False confirmations on a partitioned host undid its standby's revocations](no-network-fork-undoes-revocation.md)
 - [A note below a spreadsheet's list became a desk](note-becomes-desk.md)
 - [U+FFFC had no label and no warning](object-replacement-is-not-flagged.md)
 - [A returning desk fetched up to 1,024 old tips ahead of new ones](old-heads-delay-new-tips.md)
+- [Offers of old tips displaced a node's own lookups](old-offers-evict-lookups.md)
 - [Half of the previous release's claims of a removal did not count](old-relays-claims-miss-gap.md)
 - [A tip with a token of the previous key stayed pending for minutes](old-token-keeps-tip-pooled.md)
 - [One gap or fork disabled checks for the rest of a run](one-gap-disables-checks.md)
@@ -358,6 +368,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Behind a router, the operator's tools took their own node for lost](operator-cannot-reach-own-node.md)
 - [The operator's node refused signed questions](operator-cannot-sign-questions.md)
 - [The operator's clock dated an epoch and its gap](operator-clock-dates-epoch.md)
+- [Small faults of the operator's tools](operator-leads.md)
 - [A feed whose predecessor the chain had lost stayed pending without end](orphaned-feed-stays-pending.md)
 - [200 orphans a second caused strict mode](orphans-counted-repeatedly.md)
 - [The orphans of one member blocked an honest channel](orphans-fill-repair-slots.md)
@@ -376,11 +387,12 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A directory that was cut off took the steady load for a flood](partition-starts-rationing.md)
 - [`rotate-signing-key` on a partitioned host undid the standby's revocation](partitioned-rotation-undoes-revocation.md)
 - [A pause between an acceptance and its write reported a tip below the floor as accepted](pause-accepts-below-floor.md)
-- [Open: without directories, one feed takes its desk beyond its memory](pending-feed-exhausts-desk.md)
+- [Without directories, one feed took its desk beyond its memory](pending-feed-exhausts-desk.md)
 - [While a new key was pending, signed questions were refused](pending-key-blocks-signed-questions.md)
 - [A pending key made a directory `unreachable`, and `appoint` kept its stolen checkpoint key](pending-key-hides-directory.md)
 - [A cancelled pending key hid a revocation while the service was down](pending-key-hides-revocation.md)
 - [While a retraction was pending, every repeat was sent](pending-retraction-is-not-final.md)
+- [A thief who kept a roster pending blocked the new signing key](pending-roster-blocks-new-signing-key.md)
 - [With a pending roster, `revoke` exited with 0 in a minority partition](pending-roster-hides-minority.md)
 - [A token with only `curate` could read a tip by pinning it](pinning-shows-payload.md)
 - [The web inbox could not list about 780 large pins](pins-exceed-an-envelope.md)
@@ -388,7 +400,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A port mapping went to another host or service, or was never renewed](port-mapping-faults.md)
 - [After a power loss and the loss of two directories, a new epoch halted](power-loss-halts-new-epoch.md)
 - [A failed predecessor was skipped without a gap](predecessor-skipped-without-gap.md)
-- [Open: The only directory of the previous epoch can forge a loss, unless it has handed over](previous-directory-forges-loss.md)
+- [Open: The only directory of the previous epoch can forge two gaps, unless it has handed over](previous-directory-forges-loss.md)
 - [The simulator took a path probe for a copy](probe-counts-as-a-copy.md)
 - [A listener at another address could forward the node's proof](proof-names-no-address.md)
 - [Queries missed phrases with two word symbols, and words with a control character](query-misses-mixed-readings.md)
@@ -414,6 +426,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`serve` panicked after `recover --roster`](recover-before-start-panics.md)
 - [`recover` changed a relay's failure domain](recover-drops-failure-domain.md)
 - [After `recover`, a relay that returned from a revocation stopped relaying](recover-drops-revoked-relays-role.md)
+- [`recover` missed a pending roster, and undid its revocation](recover-misses-pending-roster.md)
 - [`recover` revoked a member whose first invitation had been cancelled](recover-revokes-readmitted-desk.md)
 - [`recover` undid a `rotate directory`](recover-undoes-directory-rotation.md)
 - [`recover` shut out the desks that `readmit` had returned](recover-undoes-readmit.md)
@@ -444,6 +457,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A successor's last bursts were futile without its failed predecessor](removed-successor-gets-no-resend.md)
 - [A sender with a longer retention accepted a tip that the network had removed](removed-tip-is-accepted.md)
 - [`invite --renew` cancelled completed joins](renew-cancels-join.md)
+- [After a rebuilt index, a renewed tip was delivered twice or out of order](renewal-after-rebuilt-index.md)
 - [A tip that is renewed before its gap is known stays pending](renewal-before-gap-stays-pending.md)
 - [A renewed tip whose listing lay in a gap stayed in the pool](renewal-from-a-gap-stays-pooled.md)
 - [A renewed tip hid its undelivered predecessor](renewal-hides-failed-predecessor.md)
@@ -452,6 +466,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
 - [After a repeated `revoke` and a snapshot, `recover` revoked a desk that had returned](repeated-revoke-outlives-return.md)
 - [One member kept a tip from chosen relays](repeated-withdrawal-blocks-tip.md)
+- [Replays with their original tokens bypassed the rationing](replays-bypass-tokens.md)
 - [A hidden question made `forward` report missing tips](replies-cause-false-gap.md)
 - [`replies` hid a missing question that preceded its tip in the log](replies-hide-earlier-gaps.md)
 - [`replies` and `search` printed an incomplete result without a word](replies-hide-gaps.md)
@@ -460,7 +475,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A restart adopted a roster that the running desk had refused](restart-adopts-refused-roster.md)
 - [A stop just after a true gap added a false one](restart-after-gap-adds-false-gap.md)
 - [The second start after a restoration rejected all cursors again](restart-after-live-backup-rejects-cursors.md)
-- [Open: after a restart during a catch-up, the inbox lists the newest tip below older ones](restart-buries-newest-tip.md)
+- [After a restart during a catch-up, the inbox listed the newest tip below older ones](restart-buries-newest-tip.md)
 - [After a restart, a feed's failed tip was never resent](restart-disables-feed-resend.md)
 - [A restart on a full disk made every write of the outbox fail](restart-exceeds-erasure-reserve.md)
 - [A restart forgot a tip's arrivals and that it was withheld](restart-forgets-exposure.md)
@@ -505,9 +520,9 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [256 revoked logins blocked `inbox` for a week](revoked-logins-block-inbox.md)
 - [Relays that were revoked while down formed their own network](revoked-majority-accepts-tips.md)
 - [A revoked majority accepts tips until it reaches the service](revoked-majority-without-service.md)
-- [Open: a revoked desk can read through a relay that restarts with a full disk](revoked-reads-through-full-relay.md)
+- [A revoked desk could read through a relay with a full disk](revoked-reads-through-full-relay.md)
 - [One link to a revoked relay let a restored backup undo that revocation](revoked-relay-confirms-backup.md)
-- [Open: `recover` trusts revoked relays if they are most of the backup's](revoked-relays-confirm-recovery.md)
+- [`recover` trusted revoked relays if they were most of the backup's](revoked-relays-confirm-recovery.md)
 - [A token's waiting submission was sent after its revocation](revoked-token-still-broadcasts.md)
 - [A rolled-back directory never caught up, and said that it had](rolled-back-directory-stays-behind.md)
 - [One operator command under plain `sudo` stopped the service](root-command-stops-operator.md)
@@ -517,6 +532,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [With four relays, one desk's rejoin blocked every revocation](rotation-blocks-revocations.md)
 - [`run` started an honest directory in place of a corrupt one](run-ignores-corrupt-directory.md)
 - [The lab excused a running sender that did not handle a submission](runner-excuses-running-sender.md)
+- [A relay whose address had changed could not join again while its node ran](running-relay-cannot-change-address.md)
 - [A running service suspended invitations without a warning](running-service-hides-suspension.md)
 - [Scenarios allowed stuck tips and needless gaps](scenarios-allow-stuck-tips.md)
 - [`search` failed at a desk that had skipped about 1,000 tips](search-fails-after-skipped-tips.md)
@@ -540,7 +556,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A lasting fourfold overload left tips pending for minutes](shed-retries-look-like-spare-capacity.md)
 - [A short clock step dated tips in the future](short-clock-step-misdates-tips.md)
 - [With a very short activation delay, a revocation took longer than two delays](short-delay-exceeds-revocation-deadline.md)
-- [Open: a tip that is pending during a short outage leaves just after its desk returns](short-outage-names-sender.md)
+- [A tip that was pending during a short outage left just after its desk returned](short-outage-names-sender.md)
 - [A timer's missed ticks were free if the outages were short](short-outages-go-uncharged.md)
 - [After a pause of 7 s, a desk refused tips for the rate at 60% load](short-pause-counts-as-overload.md)
 - [A pause under 10 s lost a tip without a gap](short-pause-misses-tip-without-gap.md)
@@ -561,6 +577,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Slow directories or relays required tokens without a flood](slow-machines-require-tokens.md)
 - [A slow neighbor held a roster download for 5 minutes](slow-neighbor-holds-roster-download.md)
 - [A slow reader was disconnected](slow-reader-is-disconnected.md)
+- [Slow reads of the directories' databases nearly halted the chain](slow-reads-halt-the-chain.md)
 - [Slow reads prolonged the check of stored channels](slow-reads-prolong-channel-check.md)
 - [With slow reads, a restarted relay did not finish its catch-up](slow-reads-stall-catch-up.md)
 - [With slow reads, a comparison checked 4 keys a second](slow-reads-stall-comparison.md)
@@ -621,16 +638,18 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A token with a byte order mark was reported as a wrong listener](token-with-byte-order-mark.md)
 - [A loss that few relays knew of left no gap](too-few-holders-to-prove-a-loss.md)
 - [The Go client could report a stored retraction as refused](transport-repeats-empty-retraction.md)
+- [Many raised tree rates blocked every roster](tree-rates-block-rosters.md)
 - [A minority kept the positions of an epoch that the chain had skipped](two-epochs-share-a-number.md)
 - [Two forgers gave readers false gaps](two-forgers-cause-time-gaps.md)
 - [Two neighbors could stop all of a desk's acceptances](two-neighbors-stop-acceptance.md)
 - [Two relays that returned together gave each other a gap](two-returning-relays-lose-channels.md)
 - [Two absences within the retention gave a false gap](two-short-absences-cause-gap.md)
-- [Open: three random schedules stall](unanalyzed-stalls.md)
+- [Open: cells fill thin uplinks, and stall the chain](unanalyzed-stalls.md)
 - [After an outage longer than retention, a busy feed failed its new tips for minutes](unconfirmable-tips-block-feeds.md)
 - [An unconfirmed step of the wall clock activated a roster early](unconfirmed-step-activates-roster.md)
-- [Open: an unconfirmed time makes an acceptance early](unconfirmed-time-hastens-acceptance.md)
+- [An unconfirmed time made an acceptance early](unconfirmed-time-hastens-acceptance.md)
 - [Relays that joined together with small logs gave each other a gap](undecided-relays-confirm-each-other.md)
+- [An obsolete file that could not be deleted prevented the start](undeletable-file-prevents-start.md)
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
 - [The steps after a break-in revived replaced keys](undo-revives-replaced-key.md)

@@ -20,8 +20,24 @@ A corrupt leader can fake that, but not the overdue offers of most of a node's n
 | 70% after 8 s of backlog, with a second of the head's lag excused | 22,112 | 44,054 | 99 | 9.8 s | It reacted only after 60 s |
 | The same without that second | 24,464 | 41,555 | 202 | 8.3 s | Taken. It reacts within 28 s |
 
-**What remains.** The scenario still breaks P1. In a run with 53 late tips, each of the 14 that we looked at had first been delivered 18 to 96 s before its acceptance, which is [another bug](late-report-outruns-catch-up.md).
-The 202 were not examined. Among 1,000 peers the fix changes nothing (285 late tips with seed 4, against 287): gossip keeps up there, and the tips queue for minutes at their senders, whose trees are the limit. No run on real processes has shown the bug or the fix.
+**What remains.** The scenario still breaks P1 in two ways, both at desks that have just returned. Each of the 305 late tips of seeds 1 and 2 was [reported by a returning sender](late-report-outruns-catch-up.md).
+And such a desk needs up to 2 minutes for its history, which gets only the uplinks' surplus. Among 1,000 peers the fix changes nothing (285 late tips with seed 4, against 287): gossip keeps up there, and the tips queue for minutes at their senders,
+whose trees are the limit. No run on real processes has shown the bug or the fix.
+
+The uplinks have no surplus, because the senders store about 17,000 tips before any node sees the backlog. Each node throttles only while it lags itself, so the others fill the room, and the median lag settles near the threshold.
+These further attempts did not change that, and were not kept:
+
+| Seeds 1 and 2 | Late tips | Of those, with a sender that stayed up | Late deliveries of history |
+|---|---|---|---|
+| As it is | 232, 73 | 0, 0 | 26,349, 19,416 |
+| A: the estimate falls by 2% a second while the backlog lasts | 105, 48 | 0, 0 | 15,444, 7,033 |
+| B: A, and the head's age counts while tokens are enforced | 45, 40 | 0, 0 | 10,178, 13,259 |
+| C: B, and the head's lag then counts at every node | 43, 33 | 0, **9** | 8,639, 4,400 |
+| C with 5% a second | 43, 990 | 0, **958** | 4,197, 3,239 |
+| D: the probability may fall below the share of all trees | 107, 213 | 0, **7** | 15,358, 10,107 |
+| D, and the head's age counts | 154, 55 | 0, 0 | 16,029, 10,726 |
+
+Left to try: a capacity that the directories derive and sign, so that all nodes throttle alike, or a fixed share of each uplink for history.
 
 **Cost.** Each node has its own estimate, so one that has just started admits more than the others until it sees the backlog. After the overload, 1,384 of 4,702 submissions were refused, instead of 314.
 

@@ -172,7 +172,10 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     showCounts(getElement(isInDialog() ? 'author-counts' : 'secrets'), secret, latest);
   }
   if (isInDialog()) dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });
-  submission.waitUntilFinal(receipt, () => {}).then((state) => setState(state, textByState[state] + notes));
+  submission.waitUntilFinal(receipt, () => {}).then((state) => {
+    setState(state, textByState[state] + notes);
+    if ((state === 'failed' || state === 'unknown') && isInDialog() && getElement(id)?.value === '') getElement(id).value = text;
+  });
   return true;
 }
 
@@ -242,6 +245,9 @@ function createReplyElement(reply) {
   return element;
 }
 
+// The secret whose replies the open dialog lists.
+let searchedSecret;
+
 async function findReplies() {
   const [field, { secret }, outcome, replies] = [getElement('secret'), readSecret(), getElement('author-outcome'), []];
   if (!secret) return;
@@ -256,6 +262,7 @@ async function findReplies() {
       if (page.missing_until > missingUntil) missingUntil = page.missing_until;
       hasTip = !page.is_tip_unknown;
     }
+    searchedSecret = secret;
     getElement('replies').replaceChildren(...replies.map(createReplyElement));
     searchText.data = [
       !replies.length && 'This computer stores no reply for this secret.',
@@ -292,7 +299,7 @@ export function startConversations() {
       if (target.matches('textarea')) renderTextNote(target);
       if (target.id !== 'secret') return;
       delete target.dataset.isWarned;
-      getElement('replies').replaceChildren();
+      if (parseSecret(target.value).secret !== searchedSecret) getElement('replies').replaceChildren();
       showConfirmation(false);
     };
     dialog.onkeydown = (event) => {
@@ -312,6 +319,7 @@ export function startConversations() {
       showText(dialog.querySelector('[role=status]'), '');
       showConfirmation(false);
       getElement('replies').replaceChildren();
+      searchedSecret = undefined;
       const unsaved = dialog.querySelectorAll('.secret, .secret-counts');
       getElement('secrets').prepend(...unsaved);
       if (unsaved.length || isSaving) showPane('sidebar');
