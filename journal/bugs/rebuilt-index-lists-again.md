@@ -9,7 +9,7 @@ Directories without the index cannot tell a replay from a pending tip of the sam
 |---|---|
 | Close every hour before `BarHour` | It drops each pending tip that has spread, and each one that a discarded history offers again. Senders would need hours up to two ahead |
 | Keep the checkpoints of the open hours below the floor | They are lost with the same disks, and a rebuild that lacks one never ends |
-| Let the floor pass no tip until its hour has ended | Not built. It would remove the second listing, but `history_mib` and `history_s` could then be exceeded by two hours of tips, or the chain would have to stop |
+| Let the floor pass no tip until its hour has ended | Built in 2f437e55, and reverted. It removed the second listing, but a history of 1 MiB had 2.2 MiB after 1,000 tips and kept growing. The default history lasts 70 minutes at the peak rate, so relays would need up to 6 GB in place of 3.5, or the chain would have to stop |
 | Make the second position harmless | Chosen |
 
 **Invariant.** A desk never delivers a message that one of its channel gaps has skipped. It stores those gaps before it delivers the successor, for as long as a rebuild could leave their hours open.
