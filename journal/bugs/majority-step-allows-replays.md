@@ -19,7 +19,7 @@ That costs one sync per batch, at moments that the public schedule gives. `TestH
 **What remains** needs most relays to be faulty at once, and is no rate that colluders can raise.
 
 - A power failure loses the batch whose sync is in progress. A replay then crosses one honest relay of the tips in flight, as if that relay colluded.
-- A relay whose disk fails keeps no record. It is faulty, and answers no probes.
+- A relay whose disk fails keeps no record. It counts as faulty.
 - A machine that is restored from a snapshot, and started with the snapshot's time, has the state of its first run. It must mix that run's cells, so it mixes their replays too. No rule can prevent that, and neither option below would.
 - The file covers about 10 hours. Network time never steps back beyond the activation of the roster in force.
 

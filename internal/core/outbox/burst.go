@@ -74,8 +74,13 @@ func (outbox *Outbox) getBurstSize(due *entry) int {
 }
 
 // fitsOffer confines an anonymous channel to one lane. More of its releases in a round would show the desk's public tree rate.
+// So would those of a tip's answers and amendments, which have different tags.
 func (outbox *Outbox) fitsOffer(e *entry, offer relay.Offer) bool {
-	if e.isInAnonymousChannel() && offer.Lane != int(e.Receipt.Tag[0])%outbox.Roster.GetTreeRate(outbox.Self) {
+	lane := int(e.Receipt.Tag[0]) % outbox.Roster.GetTreeRate(outbox.Self)
+	if e.IsLinked && e.Receipt.Sequence == 1 && e.Receipt.Remaining == 0 {
+		lane = 0
+	}
+	if e.isInAnonymousChannel() && offer.Lane != lane {
 		return false
 	}
 	return !outbox.needsMerge(e) || offer.MergedReleaseAt != clock.Never

@@ -11,7 +11,11 @@ import (
 
 func TestAnonymousChannelUsesOneTreeOfATurn(t *testing.T) {
 	const treeRate = 4
-	for channel, expected := range map[string]int{"a": 1, "": treeRate} {
+	for _, test := range []struct {
+		channel  string
+		isLinked bool
+		expected int
+	}{{"a", false, 1}, {"", false, treeRate}, {"", true, 1}} {
 		f := newFixture(t)
 		f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
 			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
@@ -19,7 +23,7 @@ func TestAnonymousChannelUsesOneTreeOfATurn(t *testing.T) {
 			members[f.Self].ExtraTreeRate = treeRate - 1
 		}).Roster)
 		for range treeRate {
-			if _, err := f.Submit(f.getTime().Network, outbox.Submission{Channel: channel, Payload: make([]byte, message.MaxPayloadSize)}); err != nil {
+			if _, err := f.Submit(f.getTime().Network, outbox.Submission{Channel: test.channel, IsLinked: test.isLinked, Payload: make([]byte, message.MaxPayloadSize)}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -31,8 +35,8 @@ func TestAnonymousChannelUsesOneTreeOfATurn(t *testing.T) {
 				attemptCount++
 			}
 		}
-		if attemptCount != expected {
-			t.Errorf("channel %q began %d attempts in one turn; expected %d", channel, attemptCount, expected)
+		if attemptCount != test.expected {
+			t.Errorf("%+v: %d attempts began in one turn", test, attemptCount)
 		}
 	}
 }
