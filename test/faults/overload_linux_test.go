@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -50,7 +49,7 @@ func TestSlowDeskSendsAndCatchesUp(t *testing.T) {
 			time.Sleep(4 * second)
 			nodes[10].Pause()
 			network.Heal()
-			network.AddRules(fmt.Sprintf("udp sport %d limit rate over 1000/second burst 25 packets drop", nodes[10].Port))
+			nodes[10].FilterDatagrams("limit rate over 1000/second burst 25 packets drop")
 			nodes[10].Resume()
 			nodes[10].Broadcast(single)
 		}},

@@ -14,11 +14,12 @@ const (
 	minUplinkKbits   = 2000
 )
 
-// markConnections marks the TCP connections that the node opens, and its datagrams, with its group ID.
+// markConnections marks the TCP connections and UDP flows that the node opens, and its datagrams, with its group ID.
 func (node *Node) markConnections() {
 	node.Network.RunProgram("nft", fmt.Sprintf(`table inet marks { chain output { type filter hook output priority 0;
 		tcp flags & (syn | ack) == syn meta skgid %[1]d ct mark set %[1]d;
-		meta l4proto udp meta skgid %[1]d meta mark set %[1]d; }; }`, node.groupID))
+		meta l4proto udp meta skgid %[1]d meta mark set %[1]d;
+		meta l4proto udp meta skgid %[1]d ct direction original ct mark set %[1]d; }; }`, node.groupID))
 }
 
 // FilterDatagrams applies an nftables statement to the datagrams of the node, until Heal. A desk that does not relay sends them from a random port.
@@ -57,7 +58,10 @@ func formatRules(sources, targets Group, protocols Protocol, statement string) (
 			fmt.Sprintf("ct mark %s tcp sport %s %s", targetIDs, sourcePorts, statement))
 	}
 	if protocols&UDP != 0 {
-		rules = append(rules, fmt.Sprintf("udp sport %s udp dport %s %s", sourcePorts, targetPorts, statement))
+		// A desk that does not relay opens each flow, from a random port. No packet matches two of these rules.
+		rules = append(rules, fmt.Sprintf("udp sport %s udp dport %s %s", sourcePorts, targetPorts, statement),
+			fmt.Sprintf("meta mark %s udp sport != %s udp dport %s %s", sourceIDs, sourcePorts, targetPorts, statement),
+			fmt.Sprintf("ct mark %s udp sport %s udp dport != %s %s", targetIDs, sourcePorts, targetPorts, statement))
 	}
 	return rules
 }
