@@ -16,3 +16,5 @@ Without those checkpoints, a node cannot name the tips of the other branch, and 
 Those 44 runs tried a history of 100 hours, which has no effect, because the message lifetime of 24 hours bounds it.
 
 **Test.** `TestEmptyHeadOfAnAbandonedBranchBlocksNoCheckpoint`.
+
+**Later.** After [the report of forks](fork-loses-tip-without-a-gap.md) and other changes, the unchanged scenario passed 10 of 10 runs. Which change removed the gap was not traced.

@@ -234,7 +234,7 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 		base = base.WithGap(now) // Later checkpoints may have been lost with all their holders.
 	}
 	if appointment.DiscardsHistory || lacksQuorum && !survey.hasHistory(base) {
-		base, source = base.WithoutHistory(now), chain.IndexFromFloor
+		base, source = base.WithoutHistory(now, appointment.Roster.GetTokenThresholdRate()), chain.IndexFromFloor
 	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || lacksQuorum && survey.findHeldEnd(base) < base.Listed.End || !survey.hasIndex(ctx, base, false)) {
 		base, source = base.WithoutUnreplicated(), chain.IndexFromFloor
 	}

@@ -35,9 +35,7 @@ func getParameters(members *roster.Roster) parameters {
 	values := members.Parameters
 	result := parameters{
 		HistorySize: uint64(values.HistoryMiB) << 20, HistoryDuration: values.GetHistoryDuration(), LifetimeHours: message.Hour(values.MessageLifetimeHours),
-	}
-	if members.HasTokens() && values.TokenThresholdPercent > 0 {
-		result.ThresholdRate = uint32(max(uint64(values.MaxBroadcastRate)*uint64(values.TokenThresholdPercent)/100, 1))
+		ThresholdRate: members.GetTokenThresholdRate(),
 	}
 	result.PreferredMonitor, result.HasPreferredMonitor = members.Directory()
 	return result

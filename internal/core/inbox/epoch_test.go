@@ -56,7 +56,7 @@ func TestEpochThatDiscardsTheHistoryCausesAGap(t *testing.T) {
 	for _, isMissed := range []bool{false, true} {
 		network := newTestNetwork(t)
 		d := newDeskOf(t, network)
-		epoch, err := chain.SignEpoch(network.Operator, 0, d.signer.Epoch, d.Chain.Head().WithoutHistory(d.now.Network), chain.IndexFromFloor, d.signer.Epoch.GetTerm().Directories)
+		epoch, err := chain.SignEpoch(network.Operator, 0, d.signer.Epoch, d.Chain.Head().WithoutHistory(d.now.Network, 0), chain.IndexFromFloor, d.signer.Epoch.GetTerm().Directories)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -122,7 +122,7 @@ func (outbox *Outbox) computeHoldSpread(backlog time.Duration) time.Duration {
 	return spread
 }
 
-// getSigningTime also dates a result of chain.Header.WithoutHistory, whose Time is the earliest possible.
+// getSigningTime also dates a result of chain.Header.WithoutHistory, whose Time is backdated.
 func getSigningTime(head *chain.Header) clock.Network { return max(head.Time, head.FloorTime) }
 
 // isHeld reports whether e may be neither renewed nor sent yet.

@@ -117,7 +117,7 @@ func TestStoredHoldIntervalShowsNoSenderAndEndsDespiteRestarts(t *testing.T) {
 
 func TestEpochWithoutHistoryCausesNoHold(t *testing.T) {
 	f := newMeteredFixture(t, 1000, 1000)
-	f.signEpoch(f.directory.header.WithoutHistory(f.getTime().Network))
+	f.signEpoch(f.directory.header.WithoutHistory(f.getTime().Network, 0))
 	f.restore(outbox.Snapshot{})
 	f.runUntil(f.round + 1)
 	sent := f.submit("")

@@ -1,6 +1,11 @@
 package chain
 
-import "treecast/internal/format/clock"
+import (
+	"math"
+	"time"
+
+	"treecast/internal/format/clock"
+)
 
 // WithoutUnreplicated returns a base for IndexFromFloor that voids the listings which are not replicated.
 // Their messages may have been lost with the directories, and the replicated height could then never pass them.
@@ -23,10 +28,12 @@ func (header *Header) CutAtReplicated(last *Header) (Header, IndexSource) {
 
 // WithoutHistory returns a base for IndexFromFloor after most relays have lost their data. It voids all listings
 // above the floor, so whoever still has those messages offers them again, and every node records a gap until now.
-func (header *Header) WithoutHistory(now clock.Network) Header {
+// thresholdRate is the result of Roster.GetTokenThresholdRate.
+func (header *Header) WithoutHistory(now clock.Network, thresholdRate uint32) Header {
 	base := header.WithGap(now)
-	// With the earliest Time, the epoch starts as after a long outage, so the new listings count as no flood.
-	base.ReplicatedEnd, base.ReplicatedHash, base.ReplicatedTime, base.Time = base.Floor, Hash{}, 0, 1
+	// The epoch starts as after an outage in which all listed messages have arrived, so only those count as no flood.
+	outage := time.Duration(min(uint64(header.Listed.End)/uint64(max(thresholdRate, 1))+1, math.MaxInt32)) * time.Second
+	base.ReplicatedEnd, base.ReplicatedHash, base.ReplicatedTime, base.Time = base.Floor, Hash{}, 0, max(min(header.Time, now).Add(-outage), 1)
 	return base.WithoutUnreplicated()
 }
 

@@ -61,3 +61,11 @@ func (roster *Roster) GetTokenInterval() time.Duration {
 func (roster *Roster) GetTokenIssueRate() uint32 {
 	return min(roster.Parameters.TokenIssueRate, 2*roster.Parameters.MaxBroadcastRate)
 }
+
+// GetTokenThresholdRate returns the messages per second above which the chain requires tokens, or 0 if it does not decide that.
+func (roster *Roster) GetTokenThresholdRate() uint32 {
+	if !roster.HasTokens() || roster.Parameters.TokenThresholdPercent == 0 {
+		return 0
+	}
+	return uint32(max(uint64(roster.Parameters.MaxBroadcastRate)*uint64(roster.Parameters.TokenThresholdPercent)/100, 1))
+}

@@ -307,7 +307,7 @@ func (operator *operator) findBase(now time.Duration, relays []*peer) (chain.Hea
 		for index := range operator.simulation.peers {
 			operator.simulation.peers[index].hasLostHistory = false
 		}
-		return base.WithoutHistory(operator.getNetworkTime(now)), chain.IndexFromFloor
+		return base.WithoutHistory(operator.getNetworkTime(now), operator.simulation.roster.GetTokenThresholdRate()), chain.IndexFromFloor
 	case base.Listed.End > base.IndexStart && (hasIndexFailed || !slices.ContainsFunc(statuses, hasIndex)):
 		return base.WithoutUnreplicated(), chain.IndexFromFloor
 	case operator.isBaseWithheld():
