@@ -6,9 +6,13 @@
 
 **Fix.** [The archive](retention-undoes-retraction.md) keeps an unwritten chunk in memory. The store writes it right after the removal has freed space, repeats that every second, and warns `storage_failed` meanwhile.
 
-**Rejected.** Stopping retention until the write succeeds would keep a disk full that the log itself has filled.
+**Second fix.** If another program took the freed space first, and the node stopped before any was free again, the amendment was still lost. Retention now removes nothing until the chunks are written,
+for which its reserve holds 512 KiB more. It does not wait for the file of the budgets, because a secret's holder has that count too.
 
-**Test.** `TestUnwritableArchiveLosesNoRetractionAndIsReported`.
+**Rejected.** Waiting without a reserve would keep a disk full that the log itself has filled. A reserve for any flood of amendments would need up to 20 MiB.
 
-**Open.** If another program takes the freed space first, and the node stops before any is free again, the amendment is lost. Expected failure: `TestRestartWithAnUnwritableArchiveLosesNoRetraction`.
-A fix must write the archive before the manifest, one segment at a time, from the space of retention's reserve. That reserve would need up to 20 MiB, or a flood of amendments could keep a full disk full. It has not been built.
+**Tests.** `TestUnwritableArchiveLosesNoRetractionAndIsReported`, `TestRestartWithAnUnwritableArchiveLosesNoRetraction` and `TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds`.
+
+**Cost.** 512 KiB of disk. If the reserve is missing, as on a disk that was already full at the upgrade, retention can wait until the user frees that much.
+
+**Limit.** If one removal changes over 512 KiB of chunks on a full disk, it precedes their write as before.

@@ -103,7 +103,10 @@ func (inbox *Inbox) skipPredecessor(position chain.Position, successor *message.
 
 // appendChannelGap appends the gap before successor. It returns false until a restart would still know of that gap.
 func (inbox *Inbox) appendChannelGap(successor *message.Message) bool {
-	gap := Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour}
+	return inbox.appendOpenGap(Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: successor.PredecessorFingerprint().Hour})
+}
+
+func (inbox *Inbox) appendOpenGap(gap Gap) bool {
 	if inbox.hasOpenGapHours() && !slices.Contains(inbox.Log.StoredProgress().OpenGaps, gap) {
 		if !slices.Contains(inbox.openGaps, gap) {
 			inbox.openGaps = append(inbox.openGaps[max(len(inbox.openGaps)+1-maxOpenGapCount, 0):], gap)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/core/follower"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -31,6 +32,7 @@ func (inbox *Inbox) restoreProgress(stored *Progress) {
 	inbox.completeUntil, inbox.barHour, inbox.migrated = stored.CompleteUntil, stored.BarHour, stored.Migrated.clone()
 	inbox.openGaps, inbox.earlyKeys.evicted = slices.Clone(stored.OpenGaps), slices.Clone(stored.EvictedKeys)
 	inbox.skips.mayHaveSkips, inbox.skips.end, inbox.void = stored.MayHaveSkips, stored.SkipEnd, stored.Void.clone()
+	inbox.skips.afterGap.Add(chain.Range{End: stored.SkipEnd})
 	inbox.forks = stored.Forks.clone()
 	logEnd := inbox.Log.End()
 	inbox.persistence = persistence{unrestoredKeys: stored.EarlyKeys, tailCursor: stored.LogEnd, tailEnd: logEnd}

@@ -37,6 +37,8 @@ type skipState struct {
 	mayHaveSkips bool
 	// end is Progress.SkipEnd.
 	end chain.Position
+	// afterGap has the skips whose channel may have an earlier message in a time gap, which no key keeps from a later delivery.
+	afterGap chain.RangeSet
 }
 
 // NewSkip returns the Gap that stands for one skipped message.
@@ -164,7 +166,8 @@ func (inbox *Inbox) skipSlots() {
 			logged := inbox.Log.End()
 			inbox.Log.AppendGap(NewSkip(s.listing.Hour, s.listing.ID), inbox.getAppendTime())
 			inbox.Counters.Increment(counter.MessageSkipped)
-			inbox.skips.end = max(inbox.skips.end, s.position+1)
+			predecessor, exists := s.getPredecessor()
+			inbox.recordSkippedPosition(s.position, exists && (inbox.gaps.Contains(predecessor) || inbox.skips.afterGap.Contains(predecessor)))
 			inbox.closeSlot(s)
 			if successor := inbox.markDone(s.position, logged); successor != nil {
 				inbox.slots.waiting = append(inbox.slots.waiting, successor)
@@ -185,11 +188,22 @@ func (inbox *Inbox) isNextInChannel(s *slot) bool {
 	return !inbox.awaitsPredecessor(s)
 }
 
-// reportSkippedPredecessor is findLoggedPredecessor just before the delivery of successor. It appends a channel gap if it finds a skip.
-func (inbox *Inbox) reportSkippedPredecessor(successor *message.Message) (LoggedVersion, error) {
-	found, err := inbox.findLoggedPredecessor(successor)
-	if found.IsSkipped {
-		inbox.appendGap(Gap{Tag: successor.Tag(), Sequence: successor.Sequence() - 1, Hour: found.Hour, From: skipMarker})
+func (inbox *Inbox) recordSkippedPosition(position chain.Position, mayFollowGap bool) {
+	state := &inbox.skips
+	if state.end = max(state.end, position+1); mayFollowGap {
+		state.afterGap.Add(chain.Range{First: position, End: position + 1})
 	}
-	return found, err
+	if len(state.afterGap) > maxGapRangeCount {
+		state.afterGap.Add(chain.Range{First: state.afterGap[0].First, End: state.afterGap[1].End})
+	}
+}
+
+// reportSkippedPredecessor appends the channel gap before the message of s, whose predecessor has a skip in hour. Its result is that of appendChannelGap.
+func (inbox *Inbox) reportSkippedPredecessor(s *slot, hour message.Hour) bool {
+	gap := Gap{Tag: s.entry.body.Tag(), Sequence: s.entry.body.Sequence() - 1, Hour: hour, From: skipMarker}
+	if predecessor, _ := s.getPredecessor(); inbox.skips.afterGap.Contains(predecessor) {
+		return inbox.appendOpenGap(gap)
+	}
+	inbox.appendGap(gap)
+	return true
 }

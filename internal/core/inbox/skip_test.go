@@ -332,3 +332,24 @@ func TestDeclinedMessageCountsAsPooledOnlyWhileMostOfThePresentLinksOfferIt(t *t
 		}
 	}
 }
+
+func TestMessageInATimeGapStaysBehindTheChannelGapOfLaterSkips(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+		channel := d.newChannel().SignMany(hour, 4)
+		d.listBelowFloor(channel[0])
+		d.runWithHeads(5 * time.Second)
+		d.exhaustBudget(time.Minute)
+		d.listReplicated(channel[1:3]...)
+		if d.runWithHeads(70 * time.Second); isRestarted {
+			d.crash()
+		}
+		d.listReplicated(channel[3])
+		d.add(channel[3])
+		d.run(time.Minute)
+		d.assertLog(nil, nil, nil, nil, channel[3])
+		d.add(channel[0]) // The directories are down.
+		d.run(time.Minute)
+		d.assertLog(nil, nil, nil, nil, channel[3])
+	}
+}

@@ -270,7 +270,7 @@ func (inbox *Inbox) checkSlot(s *slot) (LoggedVersion, error) {
 		inbox.migrated.Offered.Add(inbox.getEntryRange(found.Position))
 	}
 	if found.IsSkipped {
-		inbox.skips.end = max(inbox.skips.end, s.position+1)
+		inbox.recordSkippedPosition(s.position, true)
 	} else if !found.IsLogged || inbox.mustServe(s.position) {
 		found, err = inbox.retainVersion(&s.listing)
 		s.needsReplica = !found.IsLogged
@@ -281,8 +281,8 @@ func (inbox *Inbox) checkSlot(s *slot) (LoggedVersion, error) {
 // skipAbsentPredecessor reports whether the slot's message can follow what the log has of its channel, after a channel gap if it needs one.
 func (inbox *Inbox) skipAbsentPredecessor(s *slot) bool {
 	if inbox.skips.mayHaveSkips && s.entry.body.HasPredecessor() {
-		if found, err := inbox.reportSkippedPredecessor(s.entry.body); found.IsSkipped || err != nil {
-			return found.IsSkipped
+		if found, err := inbox.findLoggedPredecessor(s.entry.body); found.IsSkipped || err != nil {
+			return found.IsSkipped && inbox.reportSkippedPredecessor(s, found.Hour)
 		}
 	}
 	switch predecessor, exists := s.getPredecessor(); {

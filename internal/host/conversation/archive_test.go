@@ -16,7 +16,6 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/store"
-	"treecast/internal/testutil/knownbug"
 )
 
 func (f *fixture) signFrame(secret Secret, kind frameKind, revision uint32, size int) *message.Message {
@@ -166,10 +165,10 @@ func TestUnwritableArchiveLosesNoRetractionAndIsReported(t *testing.T) {
 	f.appendUnindexed(retraction)
 	f.reopenLog() // This starts a new segment.
 	f.appendUnindexed(tip)
-	f.removeBefore(1)
+	f.awaitFailedRemoval(1)
 	f.checkAmendment(tip, retraction, client.StatusRetracted)
-	waitUntil(t, "the store's error", func() bool { return f.Err() != nil })
 	checkNoError(t, os.Remove(obstacle))
+	f.removeBefore(1)
 	waitUntil(t, "the write", func() bool { return f.Err() == nil })
 	f.reopenLog()
 	f.checkAmendment(tip, retraction, client.StatusRetracted)
@@ -183,25 +182,31 @@ func TestRestartWithAnUnwritableArchiveLosesNoRetraction(t *testing.T) {
 	f.appendUnindexed(retraction)
 	f.reopenLog() // This starts a new segment.
 	f.appendUnindexed(tip)
-	f.removeBefore(1)
+	f.awaitFailedRemoval(1)
 	if f.Close() == nil {
 		t.Error("the stop does not report the unwritten archive")
 	}
 	checkNoError(t, os.Remove(obstacle))
 	f.Log = nil
 	f.reopenLog()
-	entry, exists, err := f.FindEntry(tip.ID())
-	if !exists {
-		t.Fatalf("the tip is missing, with error %v", err)
-	}
-	var violation error
-	if entry.Annotation.Status != client.StatusRetracted {
-		violation = fmt.Errorf("the tip has the status %q", entry.Annotation.Status)
-	}
-	knownbug.ExpectFailure(t, "full-disk-loses-retraction-of-pin", violation)
+	f.checkAmendment(tip, retraction, client.StatusRetracted)
+	f.removeBefore(1)
+	f.reopenLog()
+	f.checkAmendment(tip, retraction, client.StatusRetracted)
 }
 
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
+// awaitFailedRemoval permits the removal of the entries before end, and waits for the store's error.
+func (f *fixture) awaitFailedRemoval(end inbox.Position) {
+	log := f.Store.Log()
+	log.SetProgress(&inbox.Progress{LogEnd: log.End()}, true)
+	waitUntil(f.t, "the store's error", func() bool {
+		log.SetRetention(f.now.Add(2*time.Hour), end)
+		return f.Err() != nil
+	})
+	time.Sleep(2 * time.Second) // The store retries every second, and must not remove the entries then.
+}
+
+func waitUntil(t testing.TB, description string, isTrue func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !isTrue(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {

@@ -18,12 +18,15 @@ import (
 )
 
 // The archive has what package conversation needs of the entries that retention has removed.
-// Invariant: retention removes no entry before the Archiver has had it.
+// Invariant: retention removes no entry before the Archiver has had it, and the resulting chunks are durable.
 
 const (
 	archiveDirectoryName = "archive"
 	budgetsName          = "budgets"
 	budgetsMagic         = "TCbudgt\n"
+	// archiveReserveSize of the reserve holds the last chunk and the start of another. Retention does not
+	// wait for more, so that a flood of amendments cannot keep a full disk full.
+	archiveReserveSize = 512 << 10
 )
 
 // Archiver copies what must outlast retention from the entries in [first, end). It returns the positions
@@ -85,6 +88,31 @@ func (log *diskLog) limitRemoval(start inbox.Position) inbox.Position {
 	return first
 }
 
+// awaitChunks returns an error while retention must wait for the unwritten chunks.
+func (log *diskLog) awaitChunks() error {
+	err := log.writeArchiveFiles(isChunkWrite)
+	log.archive.mutex.Lock()
+	defer log.archive.mutex.Unlock()
+	size := 0
+	for name, data := range log.archive.changes {
+		if isChunkWrite(name, data) {
+			size += len(*data)
+		}
+	}
+	if size > archiveReserveSize && isDiskFull(err) {
+		return nil
+	}
+	return err
+}
+
+func isChunkWrite(name string, data *[]byte) bool { return data != nil && name != budgetsName }
+
+func (log *diskLog) hasArchiver() bool {
+	log.archive.mutex.Lock()
+	defer log.archive.mutex.Unlock()
+	return log.archive.archiver != nil
+}
+
 func (log *diskLog) runArchiver(archiver Archiver, first, end inbox.Position) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -128,7 +156,7 @@ func (log *diskLog) getArchivePath(name string) string {
 }
 
 // changeArchiveFile removes the file if data is nil. A change that fails stays in memory, where readers find it, and
-// the maintenance goroutine reports and repeats it. Retention goes on meanwhile, because that frees a full disk.
+// the maintenance goroutine reports and repeats it.
 func (log *diskLog) changeArchiveFile(name string, data *[]byte) {
 	log.archive.mutex.Lock()
 	if log.archive.changes == nil {
@@ -141,6 +169,11 @@ func (log *diskLog) changeArchiveFile(name string, data *[]byte) {
 
 // flushArchive removes a file only after all writes, which may have parts of it.
 func (log *diskLog) flushArchive() error {
+	return log.writeArchiveFiles(func(string, *[]byte) bool { return true })
+}
+
+// writeArchiveFiles is flushArchive for the selected changes.
+func (log *diskLog) writeArchiveFiles(isSelected func(name string, data *[]byte) bool) error {
 	archive, files := &log.archive, log.options.files
 	archive.flushMutex.Lock()
 	defer archive.flushMutex.Unlock()
@@ -150,7 +183,7 @@ func (log *diskLog) flushArchive() error {
 	for _, isRemoval := range []bool{false, true} {
 		for _, name := range slices.Sorted(maps.Keys(changes)) {
 			var err error
-			if data, path := changes[name], log.getArchivePath(name); (data == nil) != isRemoval {
+			if data, path := changes[name], log.getArchivePath(name); (data == nil) != isRemoval || !isSelected(name, data) {
 				continue
 			} else if isRemoval {
 				err = removeIfExists(files, path)

@@ -71,7 +71,12 @@ func (log *diskLog) maintain() error {
 	}
 	log.closeRetiredKeyFiles()
 	log.updateKeyFilters()
-	log.removeSegmentsBefore(log.limitRemoval(retainedStart))
+	if retainedStart = log.limitRemoval(retainedStart); retainedStart > log.Start() {
+		if err := log.awaitChunks(); err != nil {
+			retainedStart, keyErr = log.Start(), errors.Join(keyErr, err)
+		}
+	}
+	log.removeSegmentsBefore(retainedStart)
 
 	log.mutex.Lock()
 	isSaveDue := log.hasGarbage || log.root.manifestHeader != log.saved

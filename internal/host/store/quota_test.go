@@ -1,13 +1,17 @@
 package store
 
 import (
+	"context"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 )
 
@@ -100,4 +104,32 @@ func TestBacklogOfAHangingDiskIsRetainedFromItsCommitOn(t *testing.T) {
 		advanceTime(time.Minute)
 		requireEqual(t, "Start after the commit", disk.Log().Start(), 0)
 	})
+}
+
+func TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds(t *testing.T) {
+	for _, entryCount := range []int{64, 200} { // A full chunk, and a flood.
+		synctest.Test(t, func(t *testing.T) {
+			files := quotaFileSystem{newMemoryFileSystem(), 4 << 20}
+			store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
+			store.SetArchiver(func(context.Context, inbox.Position, inbox.Position) ([]inbox.Position, error) {
+				store.WriteChunk(0, slices.Repeat([]Entry{{Message: newMessage(0, 1, 4096)}}, entryCount))
+				return nil, nil
+			})
+			appendMessages(store.Log(), 300, 4096)
+			advanceTime(time.Minute)
+			requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
+			var isArchivedFirst atomic.Bool
+			files.setFault(func(called operation, path string) error {
+				if called == operationRemove && filepath.Ext(path) == segmentSuffix {
+					isArchivedFirst.Store(files.cached[store.log.getArchivePath("0")] != nil)
+				}
+				return nil
+			})
+			allowRetention(store.Log(), clock.Network(1_000_000*time.Hour))
+			advanceTime(time.Minute)
+			requireEqual(t, "Start", store.Log().Start(), 300)
+			requireEqual(t, "the chunk precedes the deletion", isArchivedFirst.Load(), entryCount == 64)
+			requireNoError(t, store.Close())
+		})
+	}
 }

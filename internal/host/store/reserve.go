@@ -8,7 +8,7 @@ import (
 	"os"
 )
 
-// Retention writes a key file and the manifest before it deletes anything. The reserve
+// Retention writes a key file, the archive and the manifest before it deletes anything. The reserve
 // is a file that holds the disk space for those writes.
 const (
 	reserveName = "reserve"
@@ -42,6 +42,7 @@ func (log *diskLog) isRemovalDue() bool {
 
 // getRequiredReserveSize returns 0 without retention. An empty log has a reserve too, because one commit can fill the disk.
 func (log *diskLog) getRequiredReserveSize() int64 {
+	hasArchiver := log.hasArchiver()
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if log.options.RetentionAge == 0 && log.options.RetentionSize == 0 {
@@ -55,7 +56,9 @@ func (log *diskLog) getRequiredReserveSize() int64 {
 	for _, info := range log.root.keyFiles {
 		rewriteSize = max(rewriteSize, info.getBlockCount()*(keyBlockSize+8)+keyFileOverhead)
 	}
-	size += rewriteSize
+	if size += rewriteSize; hasArchiver {
+		size += archiveReserveSize
+	}
 	return int64(size/reserveStepSize+2) * reserveStepSize
 }
 
