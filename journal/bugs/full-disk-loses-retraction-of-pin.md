@@ -7,12 +7,12 @@
 **Fix.** [The archive](retention-undoes-retraction.md) keeps an unwritten chunk in memory. The store writes it right after the removal has freed space, repeats that every second, and warns `storage_failed` meanwhile.
 
 **Second fix.** If another program took the freed space first, and the node stopped before any was free again, the amendment was still lost. Retention now removes nothing until the chunks are written,
-for which its reserve holds 512 KiB more. It does not wait for the file of the budgets, because a secret's holder has that count too.
+for which its reserve holds a sixteenth of the log's size more, up to 512 KiB. It does not wait for the file of the budgets, because a secret's holder has that count too.
 
 **Rejected.** Waiting without a reserve would keep a disk full that the log itself has filled. A reserve for any flood of amendments would need up to 20 MiB.
 
 **Tests.** `TestUnwritableArchiveLosesNoRetractionAndIsReported`, `TestRestartWithAnUnwritableArchiveLosesNoRetraction` and `TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds`.
 
-**Cost.** 512 KiB of disk. If the reserve is missing, as on a disk that was already full at the upgrade, retention can wait until the user frees that much.
+**Cost.** That much disk. A fixed 512 KiB failed `BurstExceedsTheDisk`, whose disk has 2 MiB.
 
-**Limit.** If one removal changes over 512 KiB of chunks on a full disk, it precedes their write as before.
+**Limit.** If one removal on a full disk changes more of the chunks than this process has been able to reserve, and over 32 KiB, it precedes their write as before.

@@ -24,9 +24,6 @@ const (
 	archiveDirectoryName = "archive"
 	budgetsName          = "budgets"
 	budgetsMagic         = "TCbudgt\n"
-	// archiveReserveSize of the reserve holds the last chunk and the start of another. Retention does not
-	// wait for more, so that a flood of amendments cannot keep a full disk full.
-	archiveReserveSize = 512 << 10
 )
 
 // Archiver copies what must outlast retention from the entries in [first, end). It returns the positions
@@ -88,7 +85,8 @@ func (log *diskLog) limitRemoval(start inbox.Position) inbox.Position {
 	return first
 }
 
-// awaitChunks returns an error while retention must wait for the unwritten chunks.
+// awaitChunks returns an error while retention must wait for the unwritten chunks. On a full disk it waits
+// only for what the reserve can hold, so that a flood of amendments cannot keep the disk full.
 func (log *diskLog) awaitChunks() error {
 	err := log.writeArchiveFiles(isChunkWrite)
 	log.archive.mutex.Lock()
@@ -99,19 +97,13 @@ func (log *diskLog) awaitChunks() error {
 			size += len(*data)
 		}
 	}
-	if size > archiveReserveSize && isDiskFull(err) {
+	if int64(size) > max(log.archiveReserveSize, reserveStepSize/2) && isDiskFull(err) {
 		return nil
 	}
 	return err
 }
 
 func isChunkWrite(name string, data *[]byte) bool { return data != nil && name != budgetsName }
-
-func (log *diskLog) hasArchiver() bool {
-	log.archive.mutex.Lock()
-	defer log.archive.mutex.Unlock()
-	return log.archive.archiver != nil
-}
 
 func (log *diskLog) runArchiver(archiver Archiver, first, end inbox.Position) {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -109,13 +109,13 @@ func TestBacklogOfAHangingDiskIsRetainedFromItsCommitOn(t *testing.T) {
 func TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds(t *testing.T) {
 	for _, entryCount := range []int{64, 200} { // A full chunk, and a flood.
 		synctest.Test(t, func(t *testing.T) {
-			files := quotaFileSystem{newMemoryFileSystem(), 4 << 20}
+			files := quotaFileSystem{newMemoryFileSystem(), 8 << 20}
 			store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
 			store.SetArchiver(func(context.Context, inbox.Position, inbox.Position) ([]inbox.Position, error) {
 				store.WriteChunk(0, slices.Repeat([]Entry{{Message: newMessage(0, 1, 4096)}}, entryCount))
 				return nil, nil
 			})
-			appendMessages(store.Log(), 300, 4096)
+			appendMessages(store.Log(), 1500, 4096)
 			advanceTime(time.Minute)
 			requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
 			var isArchivedFirst atomic.Bool
@@ -127,7 +127,7 @@ func TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds(t *testing.T
 			})
 			allowRetention(store.Log(), clock.Network(1_000_000*time.Hour))
 			advanceTime(time.Minute)
-			requireEqual(t, "Start", store.Log().Start(), 300)
+			requireEqual(t, "Start", store.Log().Start(), 1500)
 			requireEqual(t, "the chunk precedes the deletion", isArchivedFirst.Load(), entryCount == 64)
 			requireNoError(t, store.Close())
 		})

@@ -16,6 +16,8 @@ const (
 	reserveStepSize = 64 << 10
 	// keyFileOverhead covers the header, a partial block, the fence pointers and the parity.
 	keyFileOverhead = 4 * keyBlockSize
+	// The archive gets one part in retentionGranularity of the log's size, up to its last chunk and the start of another.
+	maxArchiveReserveSize = 512 << 10
 )
 
 // maintainWithReserve is maintain, repeated with the reserve's space if a full disk blocks retention.
@@ -41,8 +43,7 @@ func (log *diskLog) isRemovalDue() bool {
 }
 
 // getRequiredReserveSize returns 0 without retention. An empty log has a reserve too, because one commit can fill the disk.
-func (log *diskLog) getRequiredReserveSize() int64 {
-	hasArchiver := log.hasArchiver()
+func (log *diskLog) getRequiredReserveSize(archiveSize int64) int64 {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if log.options.RetentionAge == 0 && log.options.RetentionSize == 0 {
@@ -56,24 +57,38 @@ func (log *diskLog) getRequiredReserveSize() int64 {
 	for _, info := range log.root.keyFiles {
 		rewriteSize = max(rewriteSize, info.getBlockCount()*(keyBlockSize+8)+keyFileOverhead)
 	}
-	if size += rewriteSize; hasArchiver {
-		size += archiveReserveSize
-	}
+	size += rewriteSize + int(archiveSize)
 	return int64(size/reserveStepSize+2) * reserveStepSize
+}
+
+func (log *diskLog) getArchiveReserveSize() (size int64) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	for _, listed := range log.root.segments {
+		size += listed.Size / retentionGranularity
+	}
+	return min(max(size, log.archiveReserveSize), maxArchiveReserveSize)
 }
 
 // growReserve ignores a failure, since commits report a full disk and the next call tries again.
 func (log *diskLog) growReserve() {
-	size := log.getRequiredReserveSize()
-	if size <= log.reserveSize {
-		return
+	archiveSize := log.getArchiveReserveSize()
+	size := log.getRequiredReserveSize(archiveSize)
+	if size > log.reserveSize {
+		log.reserveSize += log.extendReserve(size - log.reserveSize)
 	}
+	if size <= log.reserveSize {
+		log.archiveReserveSize = archiveSize
+	}
+}
+
+func (log *diskLog) extendReserve(addedSize int64) (writtenSize int64) {
 	opened, err := log.files.openFile(log.getPath(reserveName), os.O_WRONLY|os.O_CREATE, fileMode)
 	if err != nil {
-		return
+		return 0
 	}
 	defer closeQuietly(opened)
 	// Random bytes take space on a file system that compresses, too.
-	writtenSize, _ := io.CopyN(io.NewOffsetWriter(opened, log.reserveSize), rand.Reader, size-log.reserveSize)
-	log.reserveSize += writtenSize
+	writtenSize, _ = io.CopyN(io.NewOffsetWriter(opened, log.reserveSize), rand.Reader, addedSize)
+	return writtenSize
 }
