@@ -49,3 +49,10 @@ func (checker *Checker) ListDeferrable(now time.Duration) []bool {
 	}
 	return isDeferrable
 }
+
+// EndsChain reports whether the successor of a submission that is answered now is skipped. Each chained submission extends the drain,
+// so those that follow deferrals would do that for hours in a run that does not await them.
+func (checker *Checker) EndsChain(number int, now time.Duration) bool {
+	plan := checker.plan
+	return checker.GetReturnSpread() > 0 && !plan.RequiresRecovery && now > plan.Deadline && now > checker.findChainDeadline(number)
+}

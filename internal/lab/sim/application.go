@@ -184,7 +184,7 @@ func (peer *peer) markOverdueReports() {
 // scheduleSuccessor releases the submission that waits for the outcome of number.
 func (peer *peer) scheduleSuccessor(number int) {
 	submissions := peer.simulation.plan.Submissions
-	if next := submissions[number].Next; next != scenario.None {
+	if next := submissions[number].Next; next != scenario.None && !peer.simulation.checker.EndsChain(number, peer.now) {
 		peer.setTimer(max(peer.now, submissions[next].At), event{kind: eventSubmit, number: int32(next)})
 	}
 }
