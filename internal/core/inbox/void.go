@@ -125,6 +125,11 @@ func (inbox *Inbox) offerUnlisted() {
 	}
 }
 
+// IsOfferingUnlisted reports whether more void messages are about to be pooled.
+func (inbox *Inbox) IsOfferingUnlisted() bool {
+	return inbox.void.Unlisted.CountWithin(getLogRange(inbox.unlistedCursor, chain.MaxPosition)) > 0
+}
+
 // isUnlisted reports whether entry is in Void.Unlisted.
 func (inbox *Inbox) isUnlisted(entry *Entry) bool {
 	return entry.isDelivered && inbox.void.Unlisted.Contains(chain.Position(entry.position))

@@ -108,10 +108,11 @@ func (outbox *Outbox) advanceChannelCheck(now clock.Instant) {
 }
 
 // areVerdictsCurrent reports whether the directories run, and have listed the log of an earlier release.
-// What this node has beyond that must be listed or pooled too.
+// What this node has beyond that, or of a void branch, must be listed or pooled too.
 func (outbox *Outbox) areVerdictsCurrent(now clock.Local) bool {
 	head := outbox.Inbox.Chain.Head()
-	return outbox.Inbox.Chain.IsFresh(now) && !head.Import.IsOpen && head.ReplicatedEnd >= head.Import.End && !outbox.Inbox.IsOfferingUnimported()
+	return outbox.Inbox.Chain.IsFresh(now) && !head.Import.IsOpen && head.ReplicatedEnd >= head.Import.End &&
+		!outbox.Inbox.IsOfferingUnimported() && !outbox.Inbox.IsOfferingUnlisted()
 }
 
 // detectForks looks for an unknown successor of a channel's latest listed broadcast. A known one has advanced Channel.Listed.

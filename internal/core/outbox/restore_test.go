@@ -7,6 +7,7 @@ import (
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/memorylog"
@@ -235,4 +236,22 @@ func TestUpgradedChannelAwaitsTheEntriesThatTheImportLacks(t *testing.T) {
 		f.runUntil(f.round + 1)
 	}
 	f.assertContinuesAfter(accepted)
+}
+
+// A client has seen the acceptance of the later broadcasts, so only the first has a record after the restart.
+func TestRelistingOfAChannelIsNotTakenForAFork(t *testing.T) {
+	f, feed := newFixture(t), outbox.Submission{Payload: tip, Channel: "a", IsUnlimited: true}
+	accepted := f.submitMany(feed, 3)
+	f.assertAcceptedOnReturn(accepted...)
+	pending := f.submitMany(feed, 1)[0]
+	f.stored = *f.stored.Conceal(func(id message.ID) bool { return id != accepted[0].ID() }, f.Random)
+	f.signEpoch(chain.Header{})
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	f.restart()
+	for _, relisted := range accepted {
+		f.publishCheckpoint(relisted)
+		f.runUntil(f.round + 1)
+	}
+	f.assertAcceptedOnReturn(pending)
+	f.assertContinuesAfter(pending)
 }

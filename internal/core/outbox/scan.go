@@ -228,6 +228,11 @@ func (outbox *Outbox) scanListings(checkpoint *chain.Checkpoint) {
 
 // recordChannelListing advances Channel.Listed. Later checkpoints are then searched again, for its successor.
 func (outbox *Outbox) recordChannelListing(tag message.Tag, listed ChannelListing, checkpoint *chain.Checkpoint) {
+	for _, latest := range outbox.unlocated {
+		if latest.Tag == tag && latest.Sequence > listed.Sequence {
+			return // Its successor may have no record any more, and would be taken for a fork.
+		}
+	}
 	outbox.amendChannel(tag, func(channel *Channel) {
 		if channel.hasKey() && listed.Sequence > channel.Listed.Sequence {
 			channel.Listed = listed
