@@ -8,7 +8,7 @@ import (
 	"treecast/internal/format/message"
 )
 
-// ErrNotCancellable is wrapped by every error of CancelBroadcast.
+// ErrNotCancellable is wrapped by every error of CancelBroadcast. One that may pass also wraps a *BusyError.
 var ErrNotCancellable = errors.New("the broadcast cannot be cancelled")
 
 // CancelBroadcast erases a pending broadcast that has certainly not left, and ends its channel.
@@ -18,12 +18,16 @@ func (outbox *Outbox) CancelBroadcast(id message.ID) error {
 	switch {
 	case cancelled != nil && cancelled.Receipt.State == StateCancelled:
 		return nil
-	case cancelled == nil || !cancelled.isCertainlyUnsent():
+	case cancelled == nil || !cancelled.isCertainlyUnsent() || outbox.Inbox.IsPooled(id):
 		return fmt.Errorf("%w: it may have left this node", ErrNotCancellable)
 	case slices.ContainsFunc(outbox.entries, func(e *entry) bool {
 		return !e.isFinal() && e.Receipt.Tag == cancelled.Receipt.Tag && e.Receipt.Sequence > cancelled.Receipt.Sequence
 	}):
 		return fmt.Errorf("%w: later broadcasts of its channel need it; cancel those first", ErrNotCancellable)
+	case cancelled.phase == phaseWaiting:
+		if err := outbox.checkLostState(cancelled); err != nil {
+			return err
+		}
 	}
 	outbox.endChannel(cancelled.Receipt.Tag, endCancelled)
 	cancelled.Receipt.Remaining = 0
@@ -32,8 +36,18 @@ func (outbox *Outbox) CancelBroadcast(id message.ID) error {
 	return nil
 }
 
-// isCertainlyUnsent needs phaseDue, which a resumed broadcast reaches only once neither the pool nor
-// the chain has it. A later state than the stored one may have sent it.
 func (e *entry) isCertainlyUnsent() bool {
-	return e.Receipt.State == StatePending && e.IsCancellable && e.Renewal.IsUnsent && e.phase == phaseDue && e.Search.Result == SearchOpen
+	return e.Receipt.State == StatePending && e.IsCancellable && e.Renewal.IsUnsent && (e.phase == phaseDue || e.phase == phaseWaiting) &&
+		(e.Search.Result == SearchOpen || e.Search.Result == SearchGapBeforeSending)
+}
+
+// checkLostState searches for a resumed broadcast before its first decision does. A later state than the stored one may have sent it.
+func (outbox *Outbox) checkLostState(resumed *entry) error {
+	switch found, err := outbox.Inbox.FindLogged(resumed.Message.Fingerprint(), resumed.Message.Form()); {
+	case found.IsLogged:
+		return fmt.Errorf("%w: it has left this node", ErrNotCancellable)
+	case err != nil || !outbox.wasReady || !outbox.isScanned(resumed.Search.Position):
+		return fmt.Errorf("%w: %w", ErrNotCancellable, &BusyError{Reason: "this node has restarted, and is still checking that the broadcast has not left", RetryAfter: busyRetryDelay})
+	}
+	return nil
 }

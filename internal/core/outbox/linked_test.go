@@ -108,3 +108,21 @@ func TestBroadcastThatHasLeftIsNotCancellableAfterFailedWritesAndACrash(t *testi
 		t.Error("the broadcast is not sent once a write succeeds")
 	}
 }
+
+func TestUnsentBroadcastIsCancellableOnceItsRestartedNodeHasSearchedTheChain(t *testing.T) {
+	for _, hasGap := range []bool{false, true} {
+		f := newFixture(t)
+		pending := f.submit("")
+		f.stored.IsFromCleanStop = true
+		if f.restart(); hasGap {
+			f.skipHistory()
+		}
+		if err := f.CancelBroadcast(pending.ID()); !errors.As(err, new(*outbox.BusyError)) {
+			t.Errorf("with a gap %t, cancelling before the search gave %v; expected busy", hasGap, err)
+		}
+		f.runUntil(1)
+		if err := f.CancelBroadcast(pending.ID()); err != nil {
+			t.Errorf("with a gap %t, cancelling gave %v", hasGap, err)
+		}
+	}
+}

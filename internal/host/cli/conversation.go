@@ -91,6 +91,8 @@ func (command *retractCommand) Run() error {
 			file.recordRetraction()
 			command.printReceipt(client.Submission{}, receipt)
 			return nil
+		} else if client.GetErrorCode(err) == client.CodeBusy {
+			return err
 		}
 	}
 	return command.broadcastAsAuthor(&command.BroadcastFlags, command.Text, client.Submission{Kind: client.KindRetraction})
@@ -116,7 +118,11 @@ func (flag *ConfigFlag) cancelBroadcast(id string) (client.Receipt, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), minStoreTimeout)
 	defer cancel()
-	return nodeClient.CancelBroadcast(ctx, id)
+	for deadline := time.Now().Add(minStoreTimeout / 2); ; time.Sleep(250 * time.Millisecond) {
+		if receipt, err := nodeClient.CancelBroadcast(ctx, id); client.GetErrorCode(err) != client.CodeBusy || time.Now().After(deadline) {
+			return receipt, err
+		}
+	}
 }
 
 type repliesCommand struct {
