@@ -15,7 +15,7 @@ But a channel skips 5% of its windows on purpose, and colluders can drop more, s
 | Submission to 99% of the peers, median | 15.4 s | 15.4 s |
 | The same, 99th percentile | 34 s | 538 s |
 
-Among 1,000 members each lost burst would cost 3.6 hours on average. The estimator `stopped_retries` measures what the leak names.
+Among 1,000 members each lost burst would cost 3.6 hours on average. [The results](../../docs/results.md) have what the estimator `stopped_retries` names.
 
 **A tip that a release before renewal has stored leaves with its passed hour.** Its ID covers the hour, so another hour needs another ID, which no node can recognize as the same tip. Those releases did not store whether a tip had left.
 So the tip shows its hour, or may be delivered twice, or is lost. [Withholding it](signed-hour-names-sender.md) was built, and lost tips. It is deferred like any other.

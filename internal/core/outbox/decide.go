@@ -51,7 +51,7 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 // advanceBroadcast takes the nearest earlier broadcast of the channel that is pending, or nil, as predecessor.
 func (outbox *Outbox) advanceBroadcast(now clock.Instant, pending, predecessor *entry) {
 	outbox.reviewEmissions(pending)
-	pending.awaitsPredecessor = predecessor != nil && outbox.holdsSuccessors(predecessor)
+	pending.awaitsPredecessor = predecessor != nil && outbox.holdsSuccessors(predecessor) || outbox.isAnyHolding(pending.amendedIDs)
 	if pending.phase == phaseSending && outbox.isHeld(pending) {
 		pending.phase = phaseWaiting // A node that wakes from a suspension emits trees before it is ready.
 	}

@@ -3,9 +3,11 @@ package outbox
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -48,18 +50,26 @@ func (outbox *Outbox) deferAfterOutage(now clock.Instant, isAvailable bool) {
 	if p.isAway = isVisible && !isAvailable; !isAvailable {
 		return
 	}
-	if isVisible {
-		outbox.drawDeferrals(now)
+	if isVisible || slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.isResumed }) {
+		outbox.drawDeferrals(now, isVisible)
 	}
 	silence := max(now.Local.Sub(cmp.Or(outbox.conditions.LastReplyAt, now.Local)), 0)
 	p.availableAt, p.hasBeenAvailable = clock.Instant{Local: now.Local.Add(-silence), Network: now.Network.Add(-silence)}, true
 }
 
+// recordStall follows a write during which others could see the log's synced height stop, before
+// Conditions.IsDiskFailing says so. The broadcasts that have awaited a write would leave as that ends.
+func (outbox *Outbox) recordStall() {
+	for _, waiting := range outbox.entries {
+		waiting.isResumed = waiting.isResumed || waiting.isStoring() || waiting.isRenewalUnstored
+	}
+}
+
 // drawDeferrals applies to a broadcast that has returned too, because the node may be about to learn that it was dropped.
-func (outbox *Outbox) drawDeferrals(now clock.Instant) {
+func (outbox *Outbox) drawDeferrals(now clock.Instant, isAfterOutage bool) {
 	shares := outbox.drawShares()
 	for _, waiting := range outbox.entries {
-		hasWaited := waiting.isResumed || now.Network.Sub(waiting.SubmittedAt) > MinVisibleOutage
+		hasWaited := waiting.isResumed || isAfterOutage && now.Network.Sub(waiting.SubmittedAt) > MinVisibleOutage
 		// A flapping link must not prolong a deferral for ever.
 		if waiting.isResumed = false; !hasWaited || waiting.isFinal() || !outbox.isAnonymous(waiting) || !outbox.canSend(waiting) || now.Local < waiting.deferral.until {
 			continue
@@ -112,6 +122,14 @@ func (outbox *Outbox) isDeferred(e *entry) bool {
 func (outbox *Outbox) holdsSuccessors(e *entry) bool {
 	return e.awaitsPredecessor ||
 		!e.isFinal() && e.phase != phaseReturned && outbox.isAnonymous(e) && outbox.canSend(e) && (outbox.tickedAt < max(e.heldUntil, e.deferral.until) || outbox.needsRenewal(e))
+}
+
+// isAnyHolding is holdsSuccessors for what a broadcast amends. An amendment that precedes its tip would show that its desk has just returned.
+func (outbox *Outbox) isAnyHolding(ids []message.ID) bool {
+	return slices.ContainsFunc(ids, func(id message.ID) bool {
+		amended := outbox.entriesByID[id]
+		return amended != nil && outbox.holdsSuccessors(amended)
+	})
 }
 
 // GetDeferralWarning describes the wait of the broadcasts that are deferred or held, or returns "". It

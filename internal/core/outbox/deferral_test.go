@@ -9,6 +9,7 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/csprng"
+	"treecast/internal/format/message"
 )
 
 // returnSpreadRounds is the longest deferral in a newLongLivedFixture, unless an hour has passed.
@@ -163,4 +164,34 @@ func TestDeferredBroadcastsReserveNoTokens(t *testing.T) {
 	f.runUntil(2 * decisionRound)
 	f.startFlood(2, true)
 	f.submit("")
+}
+
+func TestBroadcastWhoseWriteStallsIsDeferred(t *testing.T) {
+	for stallRounds, isDeferred := range map[int]bool{2: false, 4: true} {
+		f := newRenewingFixture(t)
+		f.runUntil(1)
+		f.RequestWrite()
+		f.TakeWrite(f.getTime().Local)
+		id := f.stage(outbox.Submission{Payload: tip}).ID
+		for range stallRounds {
+			f.round++
+			f.Tick(f.getTime())
+		}
+		f.HandleWritten(f.getTime().Local, true)
+		f.store()
+		if f.runUntil(f.round + decisionRound); f.HasDeferred() != isDeferred || (len(f.attemptRounds[id]) == 0) != isDeferred {
+			t.Errorf("after a stall of %d s, the attempts were in the rounds %v", stallRounds, f.attemptRounds[id])
+		}
+	}
+}
+
+func TestAmendmentAwaitsTheDeferralOfItsTip(t *testing.T) {
+	f := newLongLivedFixture(t)
+	deferred := f.submit("")
+	f.restart()
+	f.runUntil(2 * decisionRound)
+	amendment := f.submitMany(outbox.Submission{Payload: tip, IsLinked: true, AmendedIDs: []message.ID{deferred.ID()}}, 1)[0]
+	if delays := f.measureDeferral(deferred, amendment); delays[0] < decisionRound || delays[1] < delays[0] {
+		t.Errorf("the tip waited for %d s, and its amendment for %d s", delays[0], delays[1])
+	}
 }

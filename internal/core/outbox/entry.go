@@ -71,10 +71,12 @@ type transmission struct {
 	// No burst starts before deferredUntil (backoff.go) or heldUntil (hold.go).
 	deferredUntil, heldUntil clock.Local
 	deferral                 deferral
-	// isResumed: an earlier process has stored it, and this one has not been available yet.
+	// isResumed: it has waited through a restart or a stalled write, and has yet to get its deferral.
 	isResumed bool
-	// awaitsPredecessor: Outbox.holdsSuccessors applies to an earlier broadcast of its channel.
+	// awaitsPredecessor: Outbox.holdsSuccessors applies to an earlier broadcast of its channel, or to one of amendedIDs.
 	awaitsPredecessor bool
+	// amendedIDs is Submission.AmendedIDs. It is not stored, because a restart defers all of those broadcasts.
+	amendedIDs []message.ID
 	// isRenewalUnstored: a restart would resume from an earlier version of Message.
 	isRenewalUnstored bool
 	// firstSentAt is when this process cleared Renewal.IsUnsent, or 0.

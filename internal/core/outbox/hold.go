@@ -127,5 +127,5 @@ func getSigningTime(head *chain.Header) clock.Network { return max(head.Time, he
 
 // isHeld reports whether e may be neither renewed nor sent yet.
 func (outbox *Outbox) isHeld(e *entry) bool {
-	return outbox.isAnonymous(e) && (outbox.presence.isAway || e.awaitsPredecessor || outbox.tickedAt < max(e.heldUntil, e.deferral.until))
+	return outbox.isAnonymous(e) && (outbox.presence.isAway || e.isResumed || e.awaitsPredecessor || outbox.tickedAt < max(e.heldUntil, e.deferral.until))
 }

@@ -29,7 +29,8 @@ type writer struct {
 
 // write is a snapshot, with the changes that are reported once it is stored. It is zero if none is outstanding.
 type write struct {
-	snapshot *Snapshot
+	snapshot  *Snapshot
+	startedAt clock.Local
 	channelTable
 	storing, final []*entry
 	closures       []stagedClosure
@@ -51,7 +52,7 @@ func (w *writer) scheduleWrite(now clock.Network) {
 }
 
 // TakeWrite returns the snapshot to store, or nil if none is due. Call it after every event.
-func (outbox *Outbox) TakeWrite(clock.Local) *Snapshot {
+func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	w := &outbox.writer
 	if !w.isDue || w.outstanding.snapshot != nil {
 		return nil
@@ -65,7 +66,7 @@ func (outbox *Outbox) TakeWrite(clock.Local) *Snapshot {
 	if !outbox.isIdle() { // Otherwise these would show when the last broadcast was accepted.
 		snapshot.CurrentUntil, snapshot.Epoch, snapshot.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, outbox.scanner.channelsScannedEnd
 	}
-	w.outstanding, w.closures = write{snapshot: snapshot, channelTable: outbox.cloneTable(), closures: w.closures}, nil
+	w.outstanding, w.closures = write{snapshot: snapshot, startedAt: now, channelTable: outbox.cloneTable(), closures: w.closures}, nil
 	for _, included := range outbox.entries {
 		if included.isStoring() {
 			w.outstanding.storing = append(w.outstanding.storing, included)
@@ -107,6 +108,9 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	w := &outbox.writer
 	if w.outstanding.snapshot == nil {
 		return
+	}
+	if now.Sub(w.outstanding.startedAt) > MinVisibleOutage {
+		outbox.recordStall()
 	}
 	if isStored {
 		w.stored, w.isCleanStopStored = w.outstanding.channelTable, false

@@ -81,7 +81,9 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	}
 	outbox.addEntry(&entry{Record: record, transmission: transmission{
 		phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: outbox.conditions.AdmissionProbability,
-		awaitsPredecessor: slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == record.Receipt.Tag && outbox.holdsSuccessors(e) }),
+		amendedIDs: submission.AmendedIDs,
+		awaitsPredecessor: outbox.isAnyHolding(submission.AmendedIDs) ||
+			slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == record.Receipt.Tag && outbox.holdsSuccessors(e) }),
 	}})
 	outbox.RequestWrite()
 	return record.Receipt, nil

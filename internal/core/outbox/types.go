@@ -54,6 +54,8 @@ type Submission struct {
 	IsLinked bool
 	// IsSigned: the broadcast names this desk to its recipient, so it must not leave together with the others after a hold.
 	IsSigned bool
+	// AmendedIDs are this node's earlier broadcasts that readers expect before this one. It waits while any of them is deferred.
+	AmendedIDs []message.ID
 	// Owner is copied to the Receipt.
 	Owner Owner
 	// MayHaveLeft: an earlier process may have sent the same message, so it cannot be cancelled.

@@ -69,6 +69,9 @@ func (log *Log) NewDraft(ctx context.Context, request Request, submission *outbo
 	}
 	err := draft.readInputs(ctx)
 	submission.Payload, submission.IsLinked, submission.IsSigned = draft.buildIdentity(), true, draft.IsSigned
+	if request.Kind == client.KindCorrection || request.Kind == client.KindRetraction {
+		submission.AmendedIDs = log.listPendingFrames(request.Secret.deriveAuthor())
+	}
 	submission.EncodePayload = func(channel outbox.Channel) ([]byte, error) {
 		if err != nil {
 			return nil, err

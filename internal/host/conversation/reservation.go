@@ -59,6 +59,18 @@ func (index *index) getRecentRank(author authorKey) rank {
 	return highest
 }
 
+// listPendingFrames returns the IDs of the tip and the amendments of author that this node is still sending.
+func (log *Log) listPendingFrames(author authorKey) (ids []message.ID) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	for key, reserved := range log.index.reservations {
+		if key.author == author && !reserved.isFinal() {
+			ids = append(ids, reserved.id)
+		}
+	}
+	return ids
+}
+
 // newRecentMarkerTest returns the markerTest for the core.
 func (index *index) newRecentMarkerTest() markerTest {
 	reserved := map[marker]bool{}

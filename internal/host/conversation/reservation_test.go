@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,5 +146,19 @@ func TestRepliesReportAGapThatPrecedesTheirTipInTheLog(t *testing.T) {
 		if list, err := f.ListReplies(t.Context(), secret, ""); err != nil || list.MissingUntil.IsZero() {
 			t.Errorf("%s: the list is %+v with the error %v; expected missing_until", name, list, err)
 		}
+	}
+}
+
+func TestAmendmentNamesThePendingFramesOfItsAuthor(t *testing.T) {
+	f, secret := newFixture(t), drawSecret()
+	tip := f.submitRequest(Request{Kind: client.KindTip, Secret: &secret})
+	f.submitRequest(Request{Kind: client.KindTip, Secret: new(drawSecret())})
+	for _, expected := range [][]message.ID{{tip.ID()}, nil} {
+		var submission outbox.Submission
+		_, err := f.NewDraft(t.Context(), Request{Kind: client.KindCorrection, Secret: &secret}, &submission)
+		if checkNoError(t, err); !slices.Equal(submission.AmendedIDs, expected) {
+			t.Errorf("AmendedIDs is %v; expected %v", submission.AmendedIDs, expected)
+		}
+		f.HandleReceipt(outbox.Receipt{ID: tip.ID(), State: outbox.StateAccepted})
 	}
 }
