@@ -58,14 +58,16 @@ func (p *peer) hasGapAt(moment clock.Network) bool {
 
 func TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap(t *testing.T) {
 	for name, test := range map[string]struct {
-		newCount                   int
-		isHourClosed, isBelowFloor bool
+		newCount                                  int
+		isHourClosed, isBelowFloor, isReappointed bool
 	}{
 		"shorter branch":                      {},
 		"longer branch":                       {newCount: 3},
 		"closed hour, shorter branch":         {isHourClosed: true},
 		"closed hour, branch of equal length": {newCount: 1, isHourClosed: true},
 		"closed hour, longer branch":          {newCount: 3, isHourClosed: true},
+		"new epoch, closed hour":              {newCount: 3, isHourClosed: true, isReappointed: true},
+		"new epoch below the floor":           {newCount: 3, isBelowFloor: true, isReappointed: true},
 		"below the floor":                     {newCount: 3, isBelowFloor: true},
 		"closed hour below the floor":         {newCount: 3, isHourClosed: true, isBelowFloor: true},
 	} {
@@ -79,6 +81,11 @@ func TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap(t *testing.T) {
 			}
 			if n.run(20 * time.Second); test.isHourClosed {
 				n.signer.Next.FirstOpenHour = hour + 1
+			}
+			if test.isReappointed {
+				firstOpenHour := n.signer.Next.FirstOpenHour
+				n.getDirectory().Inbox.HandleEpoch(n.now, n.signer.StartEpoch(len(n.signer.Checkpoints)))
+				n.signer.Next.FirstOpenHour = firstOpenHour
 			}
 			if test.isBelowFloor {
 				n.signer.RaiseFloor(len(n.signer.Checkpoints))

@@ -82,9 +82,20 @@ func (inbox *Inbox) GetConflict() *chain.Conflict { return &inbox.forks.Loss }
 
 // HandleConflict ignores a report that is invalid, or adds nothing to the known one.
 func (inbox *Inbox) HandleConflict(reported *chain.Conflict) {
-	if reported.Abandoned.Time > inbox.forks.Loss.Abandoned.Time && inbox.Chain.Epoch().VerifyConflict(inbox.Roster.NetworkID(), reported) {
-		inbox.forks.Loss, inbox.persistence.isSaveUrgent = *reported, true
+	forks, abandonedAt := &inbox.forks, reported.Abandoned.Time
+	if maxTime, _ := inbox.boundConflict(reported); abandonedAt > max(forks.Loss.Abandoned.Time, forks.RecordedUntil) && abandonedAt <= maxTime &&
+		inbox.Chain.Epoch().VerifyConflict(inbox.Roster.NetworkID(), reported) {
+		forks.Loss, inbox.persistence.isSaveUrgent = *reported, true
 	}
+}
+
+// boundConflict returns the latest time that an abandoned head can have. isForgeable says that
+// a single directory has signed it, which is replaced and can sign any number of conflicts alone.
+func (inbox *Inbox) boundConflict(conflict *chain.Conflict) (maxTime clock.Network, isForgeable bool) {
+	if terms := inbox.Chain.Epoch().ListTermsFrom(conflict.Abandoned.Epoch); len(terms) > 1 && len(terms[0].Directories) == 1 {
+		return terms[1].Start.Time, true
+	}
+	return max(inbox.now.Network, inbox.Chain.Head().Time).Add(clock.MaxTimeDifference), false
 }
 
 // ListUncomparedHeads yields the skipped heads that the floor has passed, for the neighbors' HandleSkippedHead. The caller must not modify or retain them.
@@ -134,8 +145,12 @@ func (inbox *Inbox) sweepForks() {
 // recordConflict appends the gap of Forks.Loss. The headers do not show where the branches part, so the first gap has no start.
 func (inbox *Inbox) recordConflict() {
 	if forks := &inbox.forks; forks.Loss.Abandoned.Time > forks.RecordedUntil && inbox.now.Local >= inbox.nextGapAt {
-		inbox.appendGap(Gap{From: forks.RecordedUntil, Until: forks.Loss.Abandoned.Time})
-		forks.RecordedUntil, inbox.nextGapAt = forks.Loss.Abandoned.Time, inbox.now.Local.Add(gapInterval)
+		gap := Gap{From: forks.RecordedUntil, Until: forks.Loss.Abandoned.Time}
+		if maxTime, isForgeable := inbox.boundConflict(&forks.Loss); isForgeable && gap.From > 0 {
+			gap.Until = max(gap.Until, maxTime) // It covers all further reports of that directory.
+		}
+		inbox.appendGap(gap)
+		forks.RecordedUntil, inbox.nextGapAt = gap.Until, inbox.now.Local.Add(gapInterval)
 		inbox.saveProgress(true)
 	}
 }

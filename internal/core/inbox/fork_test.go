@@ -38,11 +38,20 @@ func TestOnlyTwoSignedHeadersOfDifferentBranchesCauseAGap(t *testing.T) {
 	d.assertLog(nil)
 }
 
-func TestOnlyDirectoryOfThePreviousEpochCannotForgeAConflict(t *testing.T) {
+func TestOnlyDirectoryOfThePreviousEpochCausesAtMostTwoGapsWithinItsTerm(t *testing.T) {
 	d := newDesk(t)
-	first, second := *d.signer, *d.signer
-	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
-	d.HandleConflict(&chain.Conflict{Abandoned: first.List(d.now.Network).GetSignedHeader(), Rival: second.List(d.now.Network + 1).GetSignedHeader()})
-	d.run(time.Second)
-	d.assertLog()
+	previous, startedAt := *d.signer, d.now.Network
+	d.run(time.Minute)
+	d.listReplicated()
+	replacedAt := d.now.Network
+	d.HandleEpoch(d.now, d.signer.StartEpoch(len(d.signer.Checkpoints)))
+	for _, offset := range []time.Duration{time.Hour, time.Second, 2 * time.Second, 3 * time.Second, 2 * time.Minute} {
+		first, second, signedAt := previous, previous, startedAt.Add(offset)
+		d.HandleConflict(&chain.Conflict{Abandoned: first.List(signedAt).GetSignedHeader(), Rival: second.List(signedAt + 1).GetSignedHeader()})
+		d.run(time.Minute)
+	}
+	d.assertLog(nil, nil)
+	if gap, _ := d.log.ReadGap(1); gap.Until != replacedAt {
+		t.Errorf("the second gap is %+v; expected it to end at %d", gap, replacedAt)
+	}
 }

@@ -34,10 +34,10 @@ func canPrecede(earlier, later *Checkpoint) bool {
 }
 
 // VerifyConflict reports whether the directories of the epoch or of an earlier one have signed both headers, and these contradict
-// each other. Their keys retire as in SignEpoch, and that of a single directory at once, because it can sign any header alone.
+// each other. Their keys retire as in SignEpoch.
 func (epoch *Epoch) VerifyConflict(network keys.NetworkID, conflict *Conflict) bool {
-	term, abandoned, rival := epoch.FindTerm(conflict.Abandoned.Epoch), conflict.Abandoned.ToCheckpoint(), conflict.Rival.ToCheckpoint()
-	return term.ID > 0 && (term.ID == epoch.ID() || len(term.Directories) > 1) && abandoned.Contradicts(rival) &&
+	abandoned, rival := conflict.Abandoned.ToCheckpoint(), conflict.Rival.ToCheckpoint()
+	return epoch.FindTerm(abandoned.Epoch).ID > 0 && abandoned.Contradicts(rival) &&
 		epoch.verifyQuorum(network, abandoned) == nil && epoch.verifyQuorum(network, rival) == nil
 }
 
