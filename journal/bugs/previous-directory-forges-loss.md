@@ -24,3 +24,5 @@ Every other node sees the same in both runs, and must record a gap in the first.
 **Tests.** `TestOnlyACompleteHandoverRefutesALoss`, `TestForgedLossEndsInThePastAndHidesNoLaterOne` and `TestSingleDirectoryForgesAtMostTwoGaps`. Expected failure: `TestOnlyDirectoryOfThePreviousEpochCannotForgeALoss`.
 
 **Cost.** Two more calls when a single directory is replaced. After two true reports of its loss, the second gap is longer than necessary.
+
+That directory's key can also [prove a fork](fork-loses-tip-without-a-gap.md) of its own term, even after a handover. That gives at most two more gaps, which end with the term.

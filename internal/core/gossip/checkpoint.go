@@ -111,7 +111,7 @@ func (gossip *Gossip) sendEpoch(neighbor *link) {
 // sendForks gives a neighbor the latest conflict, and an outbound one the heads that only its resumptions can contradict.
 func (gossip *Gossip) sendForks(neighbor *link) {
 	state := &neighbor.heads
-	if conflict := gossip.Inbox.GetConflict(); conflict.Abandoned.Time > state.sentConflictTime {
+	if conflict := gossip.Inbox.GetConflict(); conflict.Abandoned.Time != state.sentConflictTime {
 		state.sentConflictTime = conflict.Abandoned.Time
 		gossip.sendAlone(neighbor, &wire.Frame{Loss: new(conflict.Abandoned), Rival: new(conflict.Rival)})
 	}

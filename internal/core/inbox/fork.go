@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"treecast/internal/core/follower"
@@ -82,20 +83,15 @@ func (inbox *Inbox) GetConflict() *chain.Conflict { return &inbox.forks.Loss }
 
 // HandleConflict ignores a report that is invalid, or adds nothing to the known one.
 func (inbox *Inbox) HandleConflict(reported *chain.Conflict) {
-	forks, abandonedAt := &inbox.forks, reported.Abandoned.Time
-	if maxTime, _ := inbox.boundConflict(reported); abandonedAt > max(forks.Loss.Abandoned.Time, forks.RecordedUntil) && abandonedAt <= maxTime &&
-		inbox.Chain.Epoch().VerifyConflict(inbox.Roster.NetworkID(), reported) {
-		forks.Loss, inbox.persistence.isSaveUrgent = *reported, true
+	forks, head, known := &inbox.forks, &reported.Abandoned, &inbox.forks.Loss.Abandoned
+	isLater := head.Epoch > known.Epoch || head.Epoch == known.Epoch && head.Time > max(known.Time, forks.RecordedUntil)
+	if !isLater || !inbox.Chain.Epoch().VerifyConflict(inbox.Roster.NetworkID(), reported) {
+		return
 	}
-}
-
-// boundConflict returns the latest time that an abandoned head can have. isForgeable says that
-// a single directory has signed it, which is replaced and can sign any number of conflicts alone.
-func (inbox *Inbox) boundConflict(conflict *chain.Conflict) (maxTime clock.Network, isForgeable bool) {
-	if terms := inbox.Chain.Epoch().ListTermsFrom(conflict.Abandoned.Epoch); len(terms) > 1 && len(terms[0].Directories) == 1 {
-		return terms[1].Start.Time, true
+	if head.Epoch > known.Epoch { // The earlier one's dates may be false.
+		forks.RecordedUntil = 0
 	}
-	return max(inbox.now.Network, inbox.Chain.Head().Time).Add(clock.MaxTimeDifference), false
+	forks.Loss, inbox.persistence.isSaveUrgent = *reported, true
 }
 
 // ListUncomparedHeads yields the skipped heads that the floor has passed, for the neighbors' HandleSkippedHead. The caller must not modify or retain them.
@@ -143,14 +139,20 @@ func (inbox *Inbox) sweepForks() {
 }
 
 // recordConflict appends the gap of Forks.Loss. The headers do not show where the branches part, so the first gap has no start.
+// A replaced single directory can sign any number of conflicts alone, so its second gap ends with its term, and is the last.
 func (inbox *Inbox) recordConflict() {
-	if forks := &inbox.forks; forks.Loss.Abandoned.Time > forks.RecordedUntil && inbox.now.Local >= inbox.nextGapAt {
-		gap := Gap{From: forks.RecordedUntil, Until: forks.Loss.Abandoned.Time}
-		if maxTime, isForgeable := inbox.boundConflict(&forks.Loss); isForgeable && gap.From > 0 {
-			gap.Until = max(gap.Until, maxTime) // It covers all further reports of that directory.
-		}
-		inbox.appendGap(gap)
-		forks.RecordedUntil, inbox.nextGapAt = gap.Until, inbox.now.Local.Add(gapInterval)
-		inbox.saveProgress(true)
+	forks, head := &inbox.forks, &inbox.forks.Loss.Abandoned
+	if head.Time <= forks.RecordedUntil || inbox.now.Local < inbox.nextGapAt {
+		return
 	}
+	from, until := forks.RecordedUntil, min(head.Time, max(inbox.now.Network, inbox.Chain.Head().Time))
+	forks.RecordedUntil, inbox.nextGapAt = head.Time, inbox.now.Local.Add(gapInterval)
+	if terms := inbox.Chain.Epoch().ListTermsFrom(head.Epoch); len(terms) > 1 && len(terms[0].Directories) == 1 && (from > 0 || until > terms[1].Start.Time) {
+		until, forks.RecordedUntil = max(terms[1].Start.Time, 1), math.MaxInt64
+	}
+	if from >= until { // The previous report was dated in the future.
+		from = 0
+	}
+	inbox.appendGap(Gap{From: from, Until: until})
+	inbox.saveProgress(true)
 }

@@ -45,7 +45,7 @@ func TestOnlyDirectoryOfThePreviousEpochCausesAtMostTwoGapsWithinItsTerm(t *test
 	d.listReplicated()
 	replacedAt := d.now.Network
 	d.HandleEpoch(d.now, d.signer.StartEpoch(len(d.signer.Checkpoints)))
-	for _, offset := range []time.Duration{time.Hour, time.Second, 2 * time.Second, 3 * time.Second, 2 * time.Minute} {
+	for _, offset := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, time.Hour} {
 		first, second, signedAt := previous, previous, startedAt.Add(offset)
 		d.HandleConflict(&chain.Conflict{Abandoned: first.List(signedAt).GetSignedHeader(), Rival: second.List(signedAt + 1).GetSignedHeader()})
 		d.run(time.Minute)
@@ -53,5 +53,19 @@ func TestOnlyDirectoryOfThePreviousEpochCausesAtMostTwoGapsWithinItsTerm(t *test
 	d.assertLog(nil, nil)
 	if gap, _ := d.log.ReadGap(1); gap.Until != replacedAt {
 		t.Errorf("the second gap is %+v; expected it to end at %d", gap, replacedAt)
+	}
+}
+
+func TestConflictWithAFutureDateEndsNowAndHidesNoneOfALaterEpoch(t *testing.T) {
+	d := newDesk(t)
+	for _, offset := range []time.Duration{24 * time.Hour, 0} {
+		first, second, signedAt := *d.signer, *d.signer, d.now.Network.Add(offset)
+		d.HandleConflict(&chain.Conflict{Abandoned: first.List(signedAt).GetSignedHeader(), Rival: second.List(signedAt + 1).GetSignedHeader()})
+		d.run(time.Minute)
+		d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+	}
+	d.assertLog(nil, nil)
+	if gap, _ := d.log.ReadGap(0); gap.Until > d.now.Network {
+		t.Errorf("the first gap is %+v; expected it to end by %d", gap, d.now.Network)
 	}
 }
