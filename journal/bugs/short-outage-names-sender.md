@@ -24,7 +24,7 @@ Storing the drawn hold would have dated the tips' departure, and storing the out
 
 The kept schedule `withheld-tip-164` now simulates 3.6 hours of deferral among 42 peers, which took 9 to 11 minutes on a loaded machine. It needs `-long`, and CI runs it among 10 peers.
 
-**Cost.** By calculation, such a tip waits 4.3 minutes on average among 50,000 desks, and 3.6 hours among 1,000. Small networks defer nothing. Colluders that can keep a desk unready for 3 s can delay its pending tips as long.
+**Cost.** By calculation, such a tip waits 4.3 minutes on average among 50,000 desks, and 3.6 hours among 1,000. That includes a retraction whose tip is published, because it would name that tip's sender. Small networks defer nothing. Colluders that can keep a desk unready for 3 s can delay its pending tips as long.
 
 **What remains.** A desk that loses only its cells does not notice that outage.
 A tip that is not renewed hides only among the returns from outages of under about 2 hours, because its hour excludes the others. If outages last 8 hours on average, that is about 6 of the 72, by calculation.

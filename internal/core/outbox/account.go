@@ -76,8 +76,12 @@ func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bo
 
 // chargeUnstoredWindows follows a crash, which loses what was charged since the last write. A channel has one window per round.
 func (outbox *Outbox) chargeUnstoredWindows() {
-	for tag := range outbox.listPendingTags() {
-		outbox.chargeChannel(tag, outbox.Roster.GetChannelBudget().PromisedCost.RetryBits)
+	isCharged := map[message.Tag]bool{}
+	for _, e := range outbox.entries {
+		if tag := e.Receipt.Tag; !e.isFinal() && e.Search.Result != SearchListed && !isCharged[tag] {
+			outbox.chargeChannel(tag, outbox.Roster.GetChannelBudget().PromisedCost.RetryBits)
+			isCharged[tag] = true
+		}
 	}
 }
 

@@ -252,3 +252,14 @@ func TestCrashBeforeTheNextWriteLosesNoChargeOfAWindow(t *testing.T) {
 		t.Errorf("the channel has spent %v bits before the retry and %v after the crash; expected %v", beforeRetry.Channels[0].SpentBits, f.stored.Channels[0].SpentBits, expected)
 	}
 }
+
+func TestCrashesChargeNoWindowOfAListedBroadcast(t *testing.T) {
+	f := newMeteredFixture(t, 1000, 1000)
+	f.publishCheckpoint(f.submitAndReturn("a"))
+	f.runUntil(decisionRound)
+	expected := f.stored.Channels[0].SpentBits
+	f.restart()
+	if f.runUntil(f.round + 1); f.stored.Channels[0].SpentBits != expected {
+		t.Errorf("the channel has spent %v bits; expected %v", f.stored.Channels[0].SpentBits, expected)
+	}
+}

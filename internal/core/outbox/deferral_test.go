@@ -195,3 +195,16 @@ func TestAmendmentAwaitsTheDeferralOfItsTip(t *testing.T) {
 		t.Errorf("the tip waited for %d s, and its amendment for %d s", delays[0], delays[1])
 	}
 }
+
+// Its receipt would say that it only awaits the directories.
+func TestOrphanOfADeferredBroadcastHasNotSpread(t *testing.T) {
+	f := newRenewingFixture(t)
+	sent := f.submitMany(nextInChannel, 2)
+	f.runUntil(2 * burstSize)
+	f.receive(sent[1])
+	f.restart()
+	f.runUntil(f.round + 2*decisionRound)
+	if receipt, _ := f.GetReceipt(sent[1].ID()); receipt.HasSpread || !f.HasDeferred() {
+		t.Errorf("HasSpread is %t, and HasDeferred %t; expected false and true", receipt.HasSpread, f.HasDeferred())
+	}
+}

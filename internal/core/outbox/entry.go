@@ -123,8 +123,8 @@ func (e *entry) getReportedState() State {
 func (outbox *Outbox) getReportedReceipt(e *entry) Receipt {
 	receipt := e.Receipt
 	receipt.State = e.getReportedState()
-	// A public message enters this node's pool without leaving the node.
-	hasReturned := e.phase == phaseReturned && (!e.IsPublic || e.Search.Result == SearchListed || outbox.Inbox.HasOtherHolder(receipt.ID))
+	// A public message enters this node's pool without leaving the node. No reader gets one whose predecessor is deferred.
+	hasReturned := e.phase == phaseReturned && !e.awaitsPredecessor && (!e.IsPublic || e.Search.Result == SearchListed || outbox.Inbox.HasOtherHolder(receipt.ID))
 	receipt.HasSpread = receipt.State == StatePending && (hasReturned || e.Receipt.State == StateAccepted)
 	return receipt
 }
