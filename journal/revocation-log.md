@@ -18,6 +18,15 @@ The operator's `--stolen` and `--undo` exempt the serials of the retired keys.
 
 The merge showed one more hole: adopting another copy's roster listed a key again that this registry had revoked and replaced. Each desk's record now keeps its retired keys.
 
+An independent test of the first version found these holes on real processes, beside [its size](bugs/tree-rates-block-rosters.md):
+
+| Hole | Fix | Test |
+|---|---|---|
+| A merge admitted a desk that had joined only at the lost host, and that the standby had revoked by name | If such a revocation exists, a fork's unnamed members stay out until `readmit` | `TestMergeReadmitsNoDeskThatWasRevokedByName` |
+| Revocations of the previous release were not listed | The first roster after the upgrade lists them as one | `TestRevocationOfAnEarlierReleaseEntersTheLog` |
+| The key of the operator's node was exempt, on the wrong guess that members would never get a roster with its old one | It counts like any other | `TestOutdatedRegistryRestoresNoDirectoryKey` |
+| All upgraded nodes refused the rosters of a standby with the previous release, so its revocations had no effect | This release always writes the list, and a roster without one is not checked. So a host of the previous release is as unsafe as before | `TestStandbyOfAnEarlierReleaseCanPublish` |
+
 **Limit.** The list has 32 IDs, and an older one counts as included. So [a copy that has signed 32 more revoking rosters](bugs/long-fork-undoes-revocation.md) than the network is accepted. While it is cut off, each of those `revoke`
 commands fails, unless the operator has confirmed that no network runs.
 

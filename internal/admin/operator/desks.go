@@ -72,6 +72,8 @@ type Desk struct {
 	IsNewlyRevoked bool `json:"newly_revoked,omitempty"`
 	// IsRecovered: the desk got Index from a roster that the registry did not sign.
 	IsRecovered bool `json:"recovered,omitempty"`
+	// IsFromFork: the desk joined only at another copy of the registry, and may be one that this copy has revoked.
+	IsFromFork bool `json:"from_fork,omitempty"`
 	// IsUnconfirmed: Recover has left the desk revoked, and the operator has yet to decide on it. A
 	// placeholder lacks its name, and any other desk differs from its entry in a roster that was undone.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`

@@ -234,6 +234,10 @@ func (server *server) describeHealth() Health {
 	if state.overrideErr != nil {
 		warn("parameters_ignored", state.overrideErr.Error())
 	}
+	if count := server.operator.omittedTreeRateCount.Load(); count > 0 {
+		warn("tree_rates_ignored", fmt.Sprintf("rosters have no room for the raised tree rates of the last %d desks; "+
+			"set as many to 1 with \"treecast operator tree-rate\"", count))
+	}
 	if state.network.IsRestored {
 		warn("registry_restored", "the registry may have gone back to an earlier state, so its invitations admit nobody and "+
 			"later changes are missing; run \"treecast operator recover\"")

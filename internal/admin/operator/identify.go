@@ -34,7 +34,7 @@ func CountUnnamedMembers(desks []*Desk) int { return len(listUnnamedMembers(desk
 // listUnnamedRevocations returns the placeholders of the members that joined and were revoked since a backup.
 func listUnnamedRevocations(desks []*Desk) (names []string) {
 	for _, desk := range desks {
-		if desk.IsUnconfirmed && isPlaceholder(desk.Name) {
+		if desk.IsUnconfirmed && isPlaceholder(desk.Name) && !desk.IsFromFork {
 			names = append(names, desk.Name)
 		}
 	}
@@ -94,7 +94,7 @@ func (operator *Operator) Identify(index roster.Index, name string) (named *Desk
 // invitations of recovered. A revocation of named applies unless it is older than the backup, and so than the membership.
 func (registry *registry) mergeDesks(named, recovered *Desk) (*Desk, error) {
 	merged := new(*recovered)
-	merged.Name, merged.Email, merged.Domain, merged.IsUnconfirmed = named.Name, named.Email, named.Domain, false
+	merged.Name, merged.Email, merged.Domain, merged.IsUnconfirmed = named.Name, named.Email, named.Domain, recovered.IsFromFork && recovered.IsUnconfirmed && !named.IsRevoked
 	Invitee{IsRelayBarred: named.IsRelayBarred}.applyTo(merged)
 	registry.recordCancellation(named.IsNewlyRevoked || named.canBeAdmitted(time.Now()))
 	if named.IsNewlyRevoked {
@@ -154,7 +154,7 @@ func (registry *registry) checkKeyIsKnown(desk *Desk) error {
 // Readmit lists unconfirmed desks again, with the keys that the registry has: those with
 // names, or all if names is empty. It returns their number.
 func (operator *Operator) Readmit(names []string) (count int, err error) {
-	isReadmissible := func(desk *Desk) bool { return desk.IsUnconfirmed && !isPlaceholder(desk.Name) }
+	isReadmissible := func(desk *Desk) bool { return desk.IsUnconfirmed && (desk.IsFromFork || !isPlaceholder(desk.Name)) }
 	err = operator.update(func(registry *registry) (err error) {
 		var desks []*Desk
 		if len(names) == 0 {

@@ -150,7 +150,7 @@ func (server *server) listChanges(state *publication, isRosterWaiting bool) (err
 	return err
 }
 
-// isUndoing reports whether the newest roster is a thief's, or lacks the quorum that a thief has shut out.
+// isUndoing reports whether the newest roster is a thief's, or lacks a quorum of the directories.
 // Only the recovery's rosters can bring those directories back, so they cannot list them.
 func (state *publication) isUndoing(view chainView) bool {
 	listedCount := 0
@@ -159,7 +159,7 @@ func (state *publication) isUndoing(view chainView) bool {
 			listedCount++
 		}
 	}
-	return state.network.isStolen(state.newest) || state.network.IsRetiredKeyStolen && listedCount < view.epoch.GetTerm().GetQuorum()
+	return state.network.isStolen(state.newest) || listedCount < view.epoch.GetTerm().GetQuorum()
 }
 
 // proposeVersions returns nil once a quorum has applied a version with all changes that were stored before the call.

@@ -42,7 +42,7 @@ func (registry *registry) listMembers() ([]roster.Member, error) {
 }
 
 func (registry *registry) convertDesks(desks []*Desk) []roster.Member {
-	members, raisedCount := make([]roster.Member, registry.MemberCount), 0
+	members := make([]roster.Member, registry.MemberCount)
 	for _, desk := range desks {
 		if desk.Entry == nil {
 			continue
@@ -51,10 +51,8 @@ func (registry *registry) convertDesks(desks []*Desk) []roster.Member {
 		if desk.IsRelay() {
 			member.IsRelay, member.Address, member.Domain = true, desk.Entry.Address, desk.getDomain()
 		}
-		// A recovery can merge more rates than a roster holds, which must not block a revocation.
-		if desk.ExtraTreeRate > 0 && !desk.IsRevoked && raisedCount < roster.MaxRaisedMemberCount {
+		if !desk.IsRevoked {
 			member.ExtraTreeRate = desk.ExtraTreeRate
-			raisedCount++
 		}
 		members[desk.Index] = member
 	}
@@ -140,16 +138,16 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			}
 		}
 		readmission = registry.Readmission
+		registry.recordRevocations(newest, members)
 		header := registry.startHeader(newest, isIsolated, operator.unknownSerials.Load())
 		if header.Parameters, err = operator.chooseParameters(registry.Network, activeCount, relayCount, newest); err != nil {
 			return err
 		}
+		operator.omittedTreeRateCount.Store(int64(omitExcessTreeRates(members, header, operator.listTokenIssuers(newest))))
 		if newest != nil {
 			if registry.isPublished(newest) && !operator.areGrantsOutdated(newest) && !isPostdated(newest, now, activationDelay) && hasContent(newest, header.Parameters, members) {
 				return errUnchanged
 			}
-			registry.recordRevocations(newest, members)
-			header.Revocations = registry.Revocations
 			registry.setActivation(&header, newest, now, chooseActivationDelay(activationDelay, activeCount))
 		}
 		if newest == nil || newest.Serial != registry.Serial {
@@ -203,7 +201,8 @@ func (operator *Operator) checkIsExamined(network Network, newest *roster.Roster
 
 // isPublished reports whether newest is the registry's last roster, and no event has asked for another.
 func (registry *registry) isPublished(newest *roster.Roster) bool {
-	return newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster && registry.Readmission.Serial == 0
+	return newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster && registry.Readmission.Serial == 0 &&
+		newest.Revocations.Count == registry.Revocations.Count
 }
 
 // startHeader returns the next roster's header with its serials and seed. newest and unknownSerials may be nil.

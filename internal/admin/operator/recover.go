@@ -41,6 +41,8 @@ type Recovery struct {
 	RevokedNames []string
 	// ForkRevokedNames are the desks whose revocation the registry has taken from a fork.
 	ForkRevokedNames []string
+	// SuspendedNames are the placeholders of a fork's added members, which are shut out until Readmit.
+	SuspendedNames []string
 	// ReleasedNames are the desks that have lost their index, because the roster may list another desk there.
 	ReleasedNames []string
 	// ChangedOverrides are the changes by which the next roster keeps parameters of the merged one.
@@ -102,7 +104,7 @@ func (operator *Operator) ImportRoster(path string) error {
 		return nil
 	}
 	if newest != nil && isNewer(newest, imported) {
-		if !newest.Revocations.Covers(imported.Header) && !network.Revocations.Covers(imported.Header) || imported.MemberCount() > max(newest.MemberCount(), network.MemberCount) {
+		if !network.Revocations.Merge(newest.Header).Covers(imported.Header) || imported.MemberCount() > max(newest.MemberCount(), network.MemberCount) {
 			operator.forkedRoster.Store(imported)
 			return nil
 		}
@@ -284,6 +286,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 			return recovery, err
 		}
 	}
+	firstAdded, isFork := roster.Index(registry.MemberCount), newest.UnknownSerials.Contains(registry.Serial)
 	for ; registry.MemberCount < newest.MemberCount(); registry.MemberCount++ {
 		if err := registry.addRecoveredDesk(newest, roster.Index(registry.MemberCount), recovery.IsAdopted); err != nil {
 			return recovery, err
@@ -321,11 +324,14 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 			return recovery, err
 		}
 	}
+	if isFork {
+		err = registry.suspendForkedMembers(newest, firstAdded, desks, &recovery)
+	}
 	registry.RestoredRevision = registry.Revision
 	registry.recordUnconfirmedInvitations(desks)
 	recovery.describeMembers(registry, desks)
 	registry.AwaitsReadmittedRelays = !isAdopted && recovery.LacksRelays
-	return recovery, nil
+	return recovery, err
 }
 
 // describeMembers takes all desks.

@@ -215,6 +215,7 @@ func (registry *registry) readNetwork() error {
 	if err := decodeRecord(registry.transaction.Bucket(networkBucket).Get(networkBucket), &registry.Network); err != nil {
 		return err
 	}
+	registry.Revocations.IsPresent = true // An earlier release has stored none.
 	if registry.Version != registryVersion {
 		return fmt.Errorf("%s has format version %d; this build reads version %d",
 			registryFileName, registry.Version, registryVersion)

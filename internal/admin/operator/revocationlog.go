@@ -12,16 +12,19 @@ import (
 // Members refuse a roster whose roster.RevocationLog lacks a revocation of their own roster. The registry
 // adds another roster's log to its own only together with that roster's revocations.
 
-// recordRevocations adds the keys of newest that members lacks to the log. The directory
-// node's key is exempt, because members refuse that node if it has an earlier one.
+// recordRevocations adds the keys that members lacks and newest, which may be nil, lists. It
+// also adds those that newest revokes if an earlier release has signed that.
 func (network *Network) recordRevocations(newest *roster.Roster, members []roster.Member) {
-	var identities []keys.IdentityPublic
-	for index := directoryIndex + 1; newest.Contains(index); index++ {
-		if listed := newest.Member(index); !listed.IsRevoked && (members[index].IsRevoked || members[index].Keys.Identity != listed.Keys.Identity) {
-			identities = append(identities, listed.Keys.Identity)
+	var earlier, removed []keys.IdentityPublic
+	for index := roster.Index(0); newest != nil && newest.Contains(index); index++ {
+		switch listed := newest.Member(index); {
+		case listed.IsRevoked && !newest.Revocations.IsPresent:
+			earlier = append(earlier, listed.Keys.Identity)
+		case !listed.IsRevoked && (members[index].IsRevoked || members[index].Keys.Identity != listed.Keys.Identity):
+			removed = append(removed, listed.Keys.Identity)
 		}
 	}
-	network.Revocations = network.Revocations.AddRevocation(identities)
+	network.Revocations = network.Revocations.AddRevocation(earlier).AddRevocation(removed)
 }
 
 // isStolen reports whether the operator has declared the key of signed stolen.
@@ -31,7 +34,7 @@ func (network Network) isStolen(signed *roster.Roster) bool {
 
 // retireKey precedes a change of the desk's Entry to one with the identity next.
 func (desk *Desk) retireKey(next keys.IdentityPublic) {
-	if desk.Entry != nil && desk.Entry.Keys.Identity != next && !desk.isDirectory() {
+	if desk.Entry != nil && desk.Entry.Keys.Identity != next {
 		desk.RetiredKeys = append(desk.RetiredKeys, desk.Entry.Keys.Identity)
 	}
 }
@@ -101,8 +104,33 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 		}
 		err = errors.Join(err, registry.putDesk(desk))
 	}
+	err = errors.Join(err, registry.suspendForkedMembers(forked, firstAdded, desks, &recovery))
 	registry.Revocations = registry.Revocations.Merge(forked.Header)
 	registry.recordCancellation(true)
 	recovery.describeMembers(registry, desks)
 	return recovery, err
+}
+
+// suspendForkedMembers shuts out the unnamed members from firstAdded on as unconfirmed, if the registry
+// has revoked a desk that forked may list among them with another key. It takes all desks.
+func (registry *registry) suspendForkedMembers(forked *roster.Roster, firstAdded roster.Index, desks []*Desk, recovery *Recovery) (err error) {
+	if !slices.ContainsFunc(desks, func(desk *Desk) bool { return desk.IsRevoked && !desk.IsUnconfirmed && !desk.isKnownTo(forked) }) {
+		return nil
+	}
+	for _, desk := range listUnnamedMembers(desks) {
+		if desk.Index >= firstAdded {
+			desk.IsRevoked, desk.IsUnconfirmed, desk.IsFromFork = true, true, true
+			recovery.SuspendedNames, err = append(recovery.SuspendedNames, desk.Name), errors.Join(err, registry.putDesk(desk))
+		}
+	}
+	return err
+}
+
+// isKnownTo reports whether other has the desk's present or an earlier key at its index.
+func (desk *Desk) isKnownTo(other *roster.Roster) bool {
+	if desk.Entry == nil || !other.Contains(desk.Index) {
+		return false
+	}
+	identity := other.Member(desk.Index).Keys.Identity
+	return identity == desk.Entry.Keys.Identity || desk.hasRetiredKey(identity)
 }

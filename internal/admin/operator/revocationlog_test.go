@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/roster"
@@ -88,4 +89,78 @@ func TestForkWithManyMoreRevocationsUndoesNone(t *testing.T) {
 		outdated = f.publishRoster()
 	}
 	knownbug.ExpectFailure(t, "long-fork-undoes-revocation", describeUndoneRevocation(revoking, outdated))
+}
+
+func TestMergeReadmitsNoDeskThatWasRevokedByName(t *testing.T) {
+	for name, hasNewSigningKey := range map[string]bool{"lower serial": false, "higher serial": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeTime(t, func(t *testing.T, f *fixture) {
+				expelled, service := f.newRequest(f.invite("expelled", time.Hour)), f.createServer()
+				service.monitor.recordStatus(newLinkedStatus(true, 1))
+				standby := f.restoreBackup()
+				f.joinAndCheckIn(expelled)
+				f.admit("North")
+				if checkNoError(t, f.Revoke([]string{"0"})); hasNewSigningKey {
+					checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+				}
+				f.requestRoster(service)
+				_, err := standby.Recover(false)
+				checkNoError(t, errors.Join(err, standby.Revoke([]string{"expelled"})))
+				standby.publishRoster()
+				if standby.recoverFrom(f).NeedsSigningKey {
+					checkNoError(t, standby.RotateSigningKey(f.GetOperatorKeyFile()))
+				}
+				if standby.publishRoster().IsActive(5) {
+					t.Fatal("the merge has admitted the revoked desk")
+				}
+				_, identifyErr := standby.Identify(5, "expelled")
+				_, err = standby.Readmit(nil)
+				checkNoError(t, errors.Join(identifyErr, err))
+				if next := standby.publishRoster(); next.IsActive(5) || !next.IsActive(6) {
+					t.Errorf("the revoked desk is active: %t; the other one: %t", next.IsActive(5), next.IsActive(6))
+				}
+			})
+		})
+	}
+}
+
+func TestOutdatedRegistryRestoresNoDirectoryKey(t *testing.T) {
+	f := newFixture(t)
+	f.promoteDirectoryKey()
+	restored := f.restoreBackup()
+	_, err := restored.Recover(false)
+	checkNoError(t, errors.Join(err, f.RotateDirectoryKey()))
+	checkError(t, f.publishRoster().CheckUpdate(restored.publishRoster().Certificate()), "would undo a revocation")
+}
+
+// publishWithoutLog publishes a roster as the previous release does.
+func (f *fixture) publishWithoutLog() (signed *roster.Roster) {
+	header := f.publishRoster().Header
+	checkNoError(f.t, f.update(func(registry *registry) error {
+		members, err := registry.listMembers()
+		checkNoError(f.t, err)
+		header.Revocations, registry.Revocations = roster.RevocationLog{}, roster.RevocationLog{}
+		signed, err = registry.getSigner().Sign(header, members)
+		checkNoError(f.t, err)
+		registry.RosterDigest = digestRoster(signed)
+		return f.writeRoster(signed)
+	}))
+	return signed
+}
+
+func TestRevocationOfAnEarlierReleaseEntersTheLog(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	_, err := restored.Recover(false)
+	checkNoError(t, errors.Join(err, f.Revoke([]string{"0"})))
+	f.publishWithoutLog()
+	checkError(t, f.publishRoster().CheckUpdate(restored.publishRoster().Certificate()), "would undo a revocation")
+}
+
+func TestStandbyOfAnEarlierReleaseCanPublish(t *testing.T) {
+	f := newFixture(t)
+	checkNoError(t, f.Revoke([]string{"0"}))
+	revoking, standby := f.publishRoster(), f.restoreBackup()
+	_, err := standby.Recover(false)
+	checkNoError(t, errors.Join(err, revoking.CheckUpdate(standby.publishWithoutLog().Certificate())))
 }

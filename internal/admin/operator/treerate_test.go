@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 )
 
@@ -43,4 +46,26 @@ func TestTreeRateBeyondALimitIsRefused(t *testing.T) {
 	}))
 	checkNoError(t, f.SetTreeRate("0", 2))
 	checkError(t, f.SetTreeRate("1", 2), "at most 160 desks")
+}
+
+func TestTreeRatesBeyondTheRoomOfARosterBlockNoRevocation(t *testing.T) {
+	f := newFixture(t)
+	checkNoError(t, f.update(func(registry *registry) (err error) {
+		for index := 0; index < roster.MaxRaisedMemberCount && err == nil; index++ {
+			entry := Entry{Keys: enrollment.MemberKeys(keys.NewMemberPrivate(drawSeed()).Public())}
+			err = registry.activateEntry(&Desk{Name: fmt.Sprint("busy ", index), ExtraTreeRate: 1}, entry)
+		}
+		return err
+	}))
+	if last := f.publishRoster(); last.GetTreeRate(roster.Index(last.MemberCount()-1)) != 2 || f.hasWarning("tree_rates_ignored") {
+		t.Error("a roster without token keys for other directories omits a rate")
+	}
+	f.followedEpoch.Store(&chain.Epoch{Terms: []chain.Term{{Directories: []chain.Directory{{Member: 0}, {Member: 1}, {Member: 2}, {Member: 3}}}}})
+	checkNoError(t, f.Revoke([]string{"busy 0"}))
+	if revoking := f.publishRoster(); revoking.IsActive(5) || revoking.GetTreeRate(5+roster.MinFittingTreeRateCount) != 2 || !f.hasWarning("tree_rates_ignored") {
+		t.Error("the roster lacks the revocation or a rate that fits, or the service does not warn")
+	}
+	_, err := f.tryPublish()
+	checkError(t, err, errUnchanged.Error())
+	checkError(t, f.SetTreeRate("0", 2), "at most 48 desks")
 }

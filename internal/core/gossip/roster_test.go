@@ -173,10 +173,14 @@ func TestNeighborThatClosesEachLinkKeepsNoWithheldRosterInForce(t *testing.T) {
 func TestOutdatedRosterWithAHigherSerialGetsNoMessagesAndBecomesStale(t *testing.T) {
 	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
 	revoking := rostertest.SignUpdate(t, other.Operator, other.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
-		header.Revocations = header.Revocations.AddRevocation([]keys.IdentityPublic{{1}})
+		header.Revocations = roster.RevocationLog{IsPresent: true}.AddRevocation([]keys.IdentityPublic{{1}})
 		return members
 	})
-	outdated := rostertest.SignUpdate(t, other.Operator, rostertest.SignUpdate(t, other.Operator, other.Roster, nil), nil)
+	outdated := rostertest.SignUpdate(t, other.Operator, rostertest.SignUpdate(t, other.Operator, other.Roster, nil),
+		func(header *roster.Header, members []roster.Member) []roster.Member {
+			header.Revocations.IsPresent = true
+			return members
+		})
 	n.run(2 * redialDelay)
 	for index, holder := range n.peers {
 		held := map[bool]*roster.Roster{true: outdated, false: revoking}[index == 0]

@@ -13,7 +13,7 @@ import (
 )
 
 // MaxSize bounds the encoding of a list of fields.
-const MaxSize = 1536
+const MaxSize = 1024
 
 const headerSize = 2 + 2
 

@@ -29,6 +29,8 @@ type RevocationID uint32
 
 // RevocationLog lists the revocations that a roster includes. Its methods do not modify IDs.
 type RevocationLog struct {
+	// IsPresent is false in the rosters of earlier releases, whose revocations cannot be checked.
+	IsPresent bool `json:"present,omitempty"`
 	// ReplacedEnd is above the serials of the signing keys that the operator has declared stolen. Their revocations are not binding.
 	ReplacedEnd uint64 `json:"replaced_end,omitempty"`
 	// Count is the number of IDs that were appended, modulo 2^32.
@@ -39,7 +41,7 @@ type RevocationLog struct {
 
 // Covers reports whether a roster with log may replace held without undoing a revocation.
 func (log RevocationLog) Covers(held Header) bool {
-	return held.Serial < log.ReplacedEnd || len(log.listMissing(held.Revocations)) == 0
+	return !log.IsPresent || held.Serial < log.ReplacedEnd || len(log.listMissing(held.Revocations)) == 0
 }
 
 // listMissing returns the IDs of other that log lacks, and cannot have evicted.
@@ -60,7 +62,7 @@ func (log RevocationLog) countSince(other RevocationLog) int {
 // Merge returns a log that covers held, and all that log covers.
 func (log RevocationLog) Merge(held Header) RevocationLog {
 	other := held.Revocations
-	other.ReplacedEnd = max(log.ReplacedEnd, min(other.ReplacedEnd, held.Serial))
+	other.IsPresent, other.ReplacedEnd = log.IsPresent, max(log.ReplacedEnd, min(other.ReplacedEnd, held.Serial))
 	switch {
 	case held.Serial < log.ReplacedEnd:
 		return log
@@ -103,7 +105,7 @@ func (log *RevocationLog) bindField() parameterField {
 }
 
 func (log *RevocationLog) encode() []byte {
-	if log.ReplacedEnd == 0 && len(log.IDs) == 0 {
+	if !log.IsPresent {
 		return nil
 	}
 	encoded := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, log.ReplacedEnd), log.Count)
@@ -117,7 +119,7 @@ func (log *RevocationLog) decode(encoded []byte) {
 	if *log = (RevocationLog{}); len(encoded) < revocationLogHeaderSize {
 		return
 	}
-	log.ReplacedEnd, log.Count = binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])
+	log.IsPresent, log.ReplacedEnd, log.Count = true, binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])
 	for ids := encoded[revocationLogHeaderSize:]; len(ids) >= revocationIDSize && len(log.IDs) < MaxRevocationIDCount; ids = ids[revocationIDSize:] {
 		log.IDs = append(log.IDs, RevocationID(binary.BigEndian.Uint32(ids)))
 	}

@@ -20,7 +20,7 @@ func addRevocations(log roster.RevocationLog, firstKey, count int) roster.Revoca
 
 func TestRevocationLogCoversItsAncestorsAndNoFork(t *testing.T) {
 	for _, firstCount := range []uint32{0, math.MaxUint32 - 50} {
-		history := []roster.RevocationLog{{Count: firstCount}}
+		history := []roster.RevocationLog{{IsPresent: true, Count: firstCount}}
 		for key := range 3 * roster.MaxRevocationIDCount {
 			last := history[key]
 			fork, next := addRevocations(last, 1000, roster.MaxRevocationIDCount), addRevocations(last, key, 1)
@@ -41,7 +41,7 @@ func TestMergedRevocationLogCoversBothHistories(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 300 {
 		commonCount, counts := random.IntN(50), [2]int{random.IntN(50), random.IntN(50)}
-		common := addRevocations(roster.RevocationLog{}, 0, commonCount)
+		common := addRevocations(roster.RevocationLog{IsPresent: true}, 0, commonCount)
 		merged := addRevocations(common, 100, counts[0]).Merge(roster.Header{Revocations: addRevocations(common, 200, counts[1])})
 		for laterCount := range 40 {
 			later := addRevocations(merged, 300, laterCount)
@@ -56,26 +56,26 @@ func TestMergedRevocationLogCoversBothHistories(t *testing.T) {
 }
 
 func TestStolenKeyCannotExemptLaterRosters(t *testing.T) {
-	merged := roster.RevocationLog{}.Merge(roster.Header{Serial: 5, Revocations: roster.RevocationLog{ReplacedEnd: math.MaxUint64}})
+	merged := roster.RevocationLog{IsPresent: true}.Merge(roster.Header{Serial: 5, Revocations: roster.RevocationLog{ReplacedEnd: math.MaxUint64}})
 	if merged.Covers(roster.Header{Serial: 6, Revocations: addRevocations(merged, 0, 1)}) {
 		t.Errorf("ReplacedEnd is %d; expected at most the merged roster's serial", merged.ReplacedEnd)
 	}
 }
 
-func TestRosterHoldsAllExtensionFieldsAtTheirLimits(t *testing.T) {
+func TestRosterHoldsAllExtensionFieldsAndTheTreeRatesThatFit(t *testing.T) {
 	network := rostertest.NewNetwork(t, roster.MaxRaisedMemberCount, nil)
-	log := addRevocations(roster.RevocationLog{ReplacedEnd: 1}, 0, 2*roster.MaxRevocationIDCount)
+	log := addRevocations(roster.RevocationLog{IsPresent: true, ReplacedEnd: 1}, 0, 2*roster.MaxRevocationIDCount)
 	signed := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
 		header.Parameters = roster.NewDefaultParameters(50_000)
 		header.Parameters.HistoryMiB, header.Parameters.HistoryS = 1000, 1000
 		header.Revocations, header.UnknownSerials, header.PreviousSerial = log, roster.SerialRange{Start: 1, End: 2}, 1
 		header.TokenKey.Grants.Count = roster.MaxTokenGrantCount
-		for index := range members {
+		for index := range header.CountFittingTreeRates() {
 			members[index].ExtraTreeRate = 1
 		}
 		return members
 	})
-	if !reflect.DeepEqual(signed.Revocations, log) {
-		t.Errorf("the log is %+v; expected %+v", signed.Revocations, log)
+	if !reflect.DeepEqual(signed.Revocations, log) || signed.CountFittingTreeRates() < roster.MinFittingTreeRateCount {
+		t.Errorf("the log is %+v; expected %+v, and %d tree rates fit", signed.Revocations, log, signed.CountFittingTreeRates())
 	}
 }

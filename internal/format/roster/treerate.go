@@ -12,8 +12,10 @@ import (
 const (
 	// MaxTreeRate keeps one member's cells well below the 12 first hops among which it chooses.
 	MaxTreeRate = 8
-	// MaxRaisedMemberCount bounds the members with a rate above 1, so that their list fits the extension fields.
+	// MaxRaisedMemberCount bounds the members with a rate above 1, so that their list fits the extension fields without TokenGrants.
 	MaxRaisedMemberCount = 160
+	// MinFittingTreeRateCount rates fit beside all other fields.
+	MinFittingTreeRateCount = 48
 
 	// The field is { member index(3) ExtraTreeRate(1) }, in ascending order.
 	treeRatesTag      = extension.Critical | 0x20
@@ -29,6 +31,13 @@ func (rates *treeRates) bindField() parameterField {
 		encode: func() []byte { return append([]byte(nil), *rates...) },
 		decode: func(encoded []byte) { *rates = treeRates(encoded) },
 	}
+}
+
+// CountFittingTreeRates returns the number of raised rates for which the header's other extension fields leave room.
+func (header Header) CountFittingTreeRates() int {
+	header.treeRates = treeRates(make([]byte, treeRateEntrySize))
+	freeSize := extension.MaxSize - len(encodeFields(header.listFields(), header.UnknownFields))
+	return min(1+freeSize/treeRateEntrySize, MaxRaisedMemberCount)
 }
 
 func encodeTreeRates(members []Member) (treeRates, error) {

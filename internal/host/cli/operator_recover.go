@@ -133,6 +133,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	printNames("The roster lists these desks, but this state has revoked them, so the next roster shuts them out.\n"+
 		"    If one has returned since its revocation, run \"treecast operator rotate\" for it again:", recovery.RevokedNames)
 	printNames("The roster revokes these desks, and so does the next one. To let one return, run \"treecast operator rotate\":", recovery.ForkRevokedNames)
+	printNames("These members joined only at the other host, and are shut out because you have revoked a desk that may be one of them.\n"+
+		"    Name each with \"treecast operator identify\", and then run \"treecast operator readmit --all\":", recovery.SuspendedNames)
 	printNames("The roster has another key at the index of these desks, which may be another desk's.\n"+
 		"    Name each with \"treecast operator identify\" if it is a member, and otherwise invite it again:", recovery.ReleasedNames)
 	printNames("These members joined and were revoked since the backup. Before you import a list, name each with\n"+

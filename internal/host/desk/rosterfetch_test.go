@@ -119,12 +119,12 @@ func TestRefusalOfARegistryWithoutTheDesksRevocationsDoesNotCount(t *testing.T) 
 	for index := range members {
 		members[index] = next.Member(roster.Index(index))
 	}
-	header.Revocations = header.Revocations.AddRevocation([]keys.IdentityPublic{{1}})
+	header.Revocations = roster.RevocationLog{IsPresent: true}.AddRevocation([]keys.IdentityPublic{{1}})
 	revoking, err := signer.Sign(header, members)
 	if err != nil || os.WriteFile(settings.RosterFile, revoking.Bytes(), 0o600) != nil {
 		t.Fatal("cannot store the roster", err)
 	}
-	for _, log := range []roster.RevocationLog{{}, header.Revocations} {
+	for _, log := range []roster.RevocationLog{{IsPresent: true}, header.Revocations} {
 		settings.JoinAddress = startService(t, signer, func(writer http.ResponseWriter, _ *http.Request) {
 			writer.WriteHeader(http.StatusForbidden)
 			_ = json.NewEncoder(writer).Encode(enrollment.Refusal{Reason: "revoked", SerialInForce: 5, Revocations: log})
