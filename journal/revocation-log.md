@@ -23,6 +23,7 @@ An independent test of the first version found these holes on real processes, be
 | Hole | Fix | Test |
 |---|---|---|
 | A merge admitted a desk that had joined only at the lost host, and that the standby had revoked by name | If such a revocation exists, a fork's unnamed members stay out until `readmit` | `TestMergeReadmitsNoDeskThatWasRevokedByName` |
+| A merge silently shut out a revoked desk that had returned at the other copy | `recover` names it, as after an adoption | `TestMergeNamesADeskThatHasReturnedOnlyAtTheOtherCopy` |
 | Revocations of the previous release were not listed | The first roster after the upgrade lists them as one | `TestRevocationOfAnEarlierReleaseEntersTheLog` |
 | The key of the operator's node was exempt, on the wrong guess that members would never get a roster with its old one | It counts like any other | `TestOutdatedRegistryRestoresNoDirectoryKey` |
 | All upgraded nodes refused the rosters of a standby with the previous release, so its revocations had no effect | This release always writes the list, and a roster without one is not checked. So a host of the previous release is as unsafe as before | `TestStandbyOfAnEarlierReleaseCanPublish` |

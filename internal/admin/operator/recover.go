@@ -37,7 +37,7 @@ type Recovery struct {
 	// UnconfirmedNames are the desks that an undone roster revokes, or lists with another key. The
 	// operator may have made that change, so they are shut out until Readmit or Rotate.
 	UnconfirmedNames []string
-	// RevokedNames are the active members of an adopted roster whose revocation the registry keeps.
+	// RevokedNames are the active members of an adopted or forked roster whose revocation the registry keeps.
 	RevokedNames []string
 	// ForkRevokedNames are the desks whose revocation the registry has taken from a fork.
 	ForkRevokedNames []string

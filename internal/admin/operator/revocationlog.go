@@ -91,7 +91,9 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 		case desk.Index >= firstAdded:
 			err = errors.Join(err, registry.adoptEntry(desk, member))
 		case desk.IsRevoked:
-			continue
+			if !member.IsRevoked {
+				recovery.RevokedNames = append(recovery.RevokedNames, desk.Name)
+			}
 		case member.Keys.Identity == desk.Entry.Keys.Identity:
 			if desk.IsRevoked = member.IsRevoked; desk.IsRevoked {
 				desk.cancelInvitations()

@@ -164,3 +164,20 @@ func TestStandbyOfAnEarlierReleaseCanPublish(t *testing.T) {
 	_, err := standby.Recover(false)
 	checkNoError(t, errors.Join(err, revoking.CheckUpdate(standby.publishWithoutLog().Certificate())))
 }
+
+func TestMergeNamesADeskThatHasReturnedOnlyAtTheOtherCopy(t *testing.T) {
+	f := newFixture(t)
+	f.admit("spare")
+	checkNoError(t, f.Revoke([]string{"0"}))
+	f.publishRoster()
+	restored := f.restoreBackup()
+	f.joinAndCheckIn(f.rotate("0"))
+	checkNoError(t, f.Revoke([]string{"1"}))
+	f.publishRoster()
+	_, err := restored.Recover(false)
+	checkNoError(t, err)
+	restored.publishRoster()
+	if names := restored.recoverFrom(f).RevokedNames; !slices.Equal(names, []string{"0"}) {
+		t.Errorf("RevokedNames is %q; expected 0", names)
+	}
+}
