@@ -213,3 +213,18 @@ func TestSuccessorAwaitsItsListingForAnyTime(t *testing.T) {
 		t.Errorf("violations are %q; expected one of I6", report.Violations)
 	}
 }
+
+func TestPendingBroadcastIsExcusedOnlyIfItsSenderAnnouncesADeferral(t *testing.T) {
+	for _, isAnnounced := range []bool{false, true} {
+		f, report := newFixture(t), Report{}
+		f.RecordEpoch(0, &chain.Epoch{})
+		f.store(oneShot, outbox.StatePending)
+		f.RecordScriptedFault(20*second, 30*second)
+		if isAnnounced {
+			f.RecordDeferral(oneShot, endTime)
+		}
+		if f.checkAnswers(&report, f.computeReaches(), nil, endTime); (len(report.Violations) == 0) != isAnnounced {
+			t.Errorf("the violations are %q, although the deferral is announced: %t", report.Violations, isAnnounced)
+		}
+	}
+}

@@ -177,8 +177,8 @@ func (checker *Checker) canBeForked(a, b int, excesses excesses) bool {
 
 // checkAnswers checks that P5's answers are explicit and true.
 func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses excesses, end time.Duration) {
-	// Under require_recovery, the simulator records which senders announce a deferral.
-	isDeferrable := checker.ListDeferrable(end)
+	// Only the simulator records the epochs, and which senders announce a deferral.
+	isDeferrable, isSimulated := checker.ListDeferrable(end), len(checker.chain.epochs) > 0
 	var unanswered, deferred, stalled, overdue, unfinished, interrupted, invalid, expired, unreachable, refusedButDelivered finding
 	for number := range checker.broadcasts {
 		record, sender := &checker.broadcasts[number], checker.plan.Submissions[number].Sender
@@ -186,7 +186,7 @@ func (checker *Checker) checkAnswers(report *Report, reaches []reach, excesses e
 		switch {
 		case record.outcome == outcomeUnanswered && checker.isInProgress(number):
 			found = &unanswered
-		case checker.isInProgress(number) && isDeferrable[number] && (!checker.plan.RequiresRecovery || record.deferredUntil > end-maxAnswerPause):
+		case checker.isInProgress(number) && isDeferrable[number] && (!isSimulated || record.deferredUntil > max(end-maxAnswerPause, 0)):
 			found = &deferred
 		case checker.isInProgress(number) && !checker.plan.AllowsPending:
 			found = &stalled

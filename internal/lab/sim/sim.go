@@ -102,7 +102,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 		if now >= nextSampleAt {
 			nextSampleAt = now + sampleInterval
 			simulation.sampleTableSizes()
-			if plan.RequiresRecovery {
+			if plan.RequiresRecovery || now >= plan.DrainStart {
 				simulation.recordDeferrals(now)
 			}
 		}
