@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -26,6 +27,8 @@ const (
 	tipCheckTimeout = 5 * time.Second
 	// questionLabel is a line of each file that "reply" has created.
 	questionLabel = "secret_kind question"
+	// unansweredLabel precedes the digest of an idempotency key whose broadcast the file counts without a receipt.
+	unansweredLabel = "unanswered_key"
 	// retractedLabel is a line of the file of a tip that is retracted or cancelled. The secret's checksum follows it,
 	// because a retraction with a mistyped secret says nothing about the tip once that is repaired.
 	retractedLabel = "tip_status retracted"
@@ -37,11 +40,11 @@ var retractedLine = regexp.MustCompile(retractedLabel + `(?: ([0-9a-f]{8})\b)?`)
 
 // secretFile has a secret, and lines that later commands append. No write can therefore lose the secret.
 type secretFile struct {
-	path         string
-	secret       client.Secret
-	tipID        string
-	linkedCount  int
-	lastRevision int
+	path, content string
+	secret        client.Secret
+	tipID         string
+	linkedCount   int
+	lastRevision  int
 	// hasLinked: the file records an answer or an amendment.
 	hasLinked     bool
 	isForQuestion bool
@@ -115,7 +118,7 @@ func readSecretFile(path string) (file secretFile, err error) {
 	if file, err = parseSecretFile(content); err != nil {
 		return file, fmt.Errorf("read %s: %w", path, err)
 	}
-	file.path = path
+	file.path, file.content = path, string(content)
 	return file, nil
 }
 
@@ -148,12 +151,19 @@ func writeLines(output *os.File, lines string) error {
 }
 
 // recordOutcome removes a new file after a refusal, and otherwise appends what receipt says of the leak budget.
-func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, submissionErr error) {
+func (file secretFile) recordOutcome(submission client.Submission, receipt client.Receipt, submissionErr error) {
 	if submissionErr != nil && file.isNew && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
 		_ = os.Remove(file.path) // The next command reports a file that remains.
 	}
 	// The node may have stored the broadcast, and another desk must not give its numbers to the next one.
+	kind, keyLine := submission.Kind, ""
 	if errors.Is(submissionErr, client.ErrOutcomeUnknown) && kind != "" && kind != client.KindQuestion {
+		if submission.IdempotencyKey != "" {
+			keyLine = fmt.Sprintf("%s %.8x", unansweredLabel, sha256.Sum256([]byte(submission.IdempotencyKey)))
+		}
+		if keyLine != "" && strings.Contains(file.content, keyLine) {
+			return
+		}
 		if receipt.LinkedCount = file.linkedCount + min(file.linkedCount, 1); kind != client.KindAnswer {
 			receipt.Revision = file.lastRevision + 1
 		}
@@ -162,6 +172,9 @@ func (file secretFile) recordOutcome(kind client.Kind, receipt client.Receipt, s
 		return
 	}
 	lines := fmt.Sprintf("\nlinked_count %d\n", receipt.LinkedCount)
+	if keyLine != "" {
+		lines += keyLine + "\n"
+	}
 	if receipt.Revision > 0 {
 		lines += fmt.Sprintf("last_revision %d\n", receipt.Revision)
 	}

@@ -56,11 +56,11 @@ func TestAmendmentWithAnUnknownOutcomeSpendsItsRevision(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, outcome := range []error{&client.Error{Code: client.CodeBusy}, client.ErrOutcomeUnknown} {
+	for _, outcome := range []error{&client.Error{Code: client.CodeBusy}, client.ErrOutcomeUnknown, client.ErrOutcomeUnknown} { // All have one key.
 		if file, err = readSecretFile(file.path); err != nil {
 			t.Fatal(err)
 		}
-		file.recordOutcome(client.KindCorrection, client.Receipt{}, outcome)
+		file.recordOutcome(client.Submission{Kind: client.KindCorrection, IdempotencyKey: "key"}, client.Receipt{}, outcome)
 	}
 	if file, err = readSecretFile(file.path); err != nil || file.lastRevision != 2 || file.linkedCount != 3 {
 		t.Errorf("the file has the revision %d and the count %d, with error %v; expected 2 and 3", file.lastRevision, file.linkedCount, err)

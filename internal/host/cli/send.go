@@ -116,7 +116,7 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	if err == nil {
 		receipt, err = command.storeSubmission(storeCtx, nodeClient, submission, listPayloadRisks(submission.Payload, text))
 	}
-	if file.recordOutcome(submission.Kind, receipt, err); err != nil {
+	if file.recordOutcome(submission, receipt, err); err != nil {
 		return err
 	}
 	if receipt.IsTipUnknown {
