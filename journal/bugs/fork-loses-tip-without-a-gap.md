@@ -30,3 +30,5 @@ Such a conflict now counts, but causes at most two gaps, which end with that dir
 - Every machine that knew of the tip is rolled back. All disks then equal those of a run in which the network was only down, and the tip was never sent. A gap in one run is a gap after every outage.
 - The holder returns after two further appointments, once the floor has passed that epoch. Its keys are retired by then, or a former quorum could forge gaps for ever.
 - The holder returns below the floor, and no stall contradicts its head: 64 later stalls have displaced that one, or the prevailing branch was already higher, as two corrupt directories can arrange.
+
+**Measured.** `radio-desks.toml` with 150 peers and the seeds 1 to 3 has no fork, and gave the same deliveries, latencies and bytes per payload byte before and after the first fix.
