@@ -15,7 +15,7 @@ A desk that was away for 10 s lacked 520 and 480 accepted tips in two runs, with
 
 **Fix.** `appoint` waits while a relay is undecided about the first position without a holder, or about a later head. After 15 s it needs only most relays, unless that position is replicated.
 A lying relay can therefore delay an epoch by 15 s. After a real loss it can force the operator to pass `--discard-history`, as a false claim to hold the history always could.
-It waits for those 15 s too before it rebuilds an index that a silent or starting directory may have. A directory reports that it is restoring, and checks a handover against its replayed log. Relays of 25a6ab51 cannot report any of this.
+It waits for those 15 s too before it rebuilds an index that a silent or starting directory may have. An independent test found that a repeated command skipped that wait for a holder of the previous epoch, which is fixed too. A directory reports that it is restoring, and checks a handover against its replayed log. Relays of 25a6ab51 cannot report any of this.
 
 On real processes with reads of 100 ms, the desk lacked 841 of 1,207 accepted tips before the fix, and none of 1,187 after it, in one run each.
 

@@ -222,8 +222,10 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 		}
 	}
 	source, now := chain.IndexInherited, survey.getNetworkTime()
-	if appointment.voidsUnreplicated && survey.hasUnreplicatedBase() {
-		base, source = base.CutAtReplicated(survey.findLastReplicated(ctx, base))
+	if appointment.voidsUnreplicated && survey.hasUnreplicatedBase() && !appointment.RebuildsIndex {
+		if base, err = survey.cutAtReplicated(ctx, base); err != nil {
+			return nil, err
+		}
 	}
 	isQuorumLost, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded))
 	// Without a quorum, the directories cannot sign a checkpoint again that all relays have lost.
@@ -271,18 +273,6 @@ func (survey *Survey) findBase(ctx context.Context) (chain.Header, error) {
 		isDisputed = len(hashes) > 1
 	}
 	return base, nil
-}
-
-// findLastReplicated returns the header of the checkpoint that lists the last replicated position of base, or nil.
-func (survey *Survey) findLastReplicated(ctx context.Context, base chain.Header) *chain.Header {
-	earlier := survey.caller.newSurvey()
-	earlier.callRelays(ctx, survey.listAllAnswering(), Request{Position: new(max(base.ReplicatedEnd, 1) - 1)})
-	for _, report := range earlier.reports {
-		if checkpoint := survey.verifyCheckpoint(report); checkpoint != nil && checkpoint.ExtendHistoryHash() == base.ReplicatedHash {
-			return &checkpoint.Header
-		}
-	}
-	return nil
 }
 
 // findHeldBase returns base if each of its positions has a holder, and otherwise the newest head of a relay of which that is true, if any.
@@ -355,6 +345,9 @@ func (survey *Survey) hasIndex(ctx context.Context, base chain.Header, needsMajo
 		var members []roster.Index
 		for _, directory := range term.Directories {
 			if survey.errors[directory.Member] == nil {
+				if !needsMajority && survey.reports[directory.Member].coversIndex(directory, base) {
+					return true // A further call could fail, and a rebuild cannot be undone.
+				}
 				members = append(members, directory.Member)
 			}
 		}

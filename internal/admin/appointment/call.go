@@ -42,6 +42,8 @@ type Request struct {
 	Handover []byte `json:"handover,omitempty"`
 	// Position, if not nil, selects the checkpoint that lists it in place of the newest.
 	Position *chain.Position `json:"position,omitempty"`
+	// IndexSpan, if not nil, asks for Report.IndexHash.
+	IndexSpan *chain.Range `json:"index_span,omitempty"`
 	// RegistryChange, if not nil, is for a directory to propose.
 	RegistryChange *chain.RegistryChange `json:"registry_change,omitempty"`
 	// IsVersionOnly asks for Report.Version alone, and NeedsAbsence for Report.Absence too.
@@ -78,6 +80,8 @@ type Report struct {
 	Failure string `json:"failure,omitempty"`
 	// Index has the listings whose index the relay can give to the directories of the next epoch.
 	Index chain.Range `json:"index,omitzero"`
+	// IndexHash covers Request.IndexSpan, or is nil.
+	IndexHash *chain.Hash `json:"index_hash,omitempty"`
 	// IsIndexUndecided: Index may understate what the relay's disk has.
 	IsIndexUndecided bool `json:"index_undecided,omitempty"`
 	// Registry is the version that this directory has applied, or nil.

@@ -26,8 +26,7 @@ func (appointment Appointment) collectCompleteReports(ctx context.Context, surve
 		}
 		// Only a relay that may have a later head is undecided about the position after the head.
 		position := survey.Head.Listed.End
-		_, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded))
-		if lacksQuorum && !appointment.DiscardsHistory {
+		if _, lacksQuorum := survey.assessLoss(cmp.Or(survey.Epoch, recorded)); lacksQuorum && !appointment.DiscardsHistory {
 			position = min(position, survey.findHeldEnd(survey.Head))
 		}
 		// A busy disk can make a relay miss a call, so its last report counts up to the deadline.
@@ -37,7 +36,7 @@ func (appointment Appointment) collectCompleteReports(ctx context.Context, surve
 		})
 		decided := slices.DeleteFunc(survey.listAnswering(sample), func(relay roster.Index) bool { return slices.Contains(undecided, relay) })
 		isComplete := len(undecided) == 0 || isOverdue && 2*len(decided) > len(sample) && position >= survey.Head.ReplicatedEnd
-		holders := appointment.listPossibleIndexHolders(survey, lacksQuorum)
+		holders := appointment.listPossibleIndexHolders(survey)
 		if isComplete && (isOverdue || len(holders) == 0) {
 			return nil
 		}
@@ -52,16 +51,19 @@ func (appointment Appointment) collectCompleteReports(ctx context.Context, surve
 }
 
 // listPossibleIndexHolders returns the directories that may be restarting, unless the index is at hand or not needed.
-func (appointment Appointment) listPossibleIndexHolders(survey *Survey, lacksQuorum bool) (holders []roster.Index) {
+func (appointment Appointment) listPossibleIndexHolders(survey *Survey) (holders []roster.Index) {
 	if appointment.DiscardsHistory || appointment.RebuildsIndex || survey.Head.Listed.End <= survey.Head.IndexStart {
 		return nil
 	}
 	for _, term := range survey.Epoch.ListTermsFrom(survey.Head.Epoch) {
 		for _, directory := range term.Directories {
-			switch report, isSilent := survey.reports[directory.Member], survey.errors[directory.Member] != nil; {
-			case !isSilent && report.coversIndex(directory, survey.Head):
-				return nil
-			case !isSilent && report.IsIndexUndecided, isSilent && lacksQuorum && !appointment.IsRevoked[directory.Member]:
+			report, hasReport := survey.reports[directory.Member]
+			_, isRelay := appointment.Roster.RelayRank(directory.Member)
+			switch isSilent := !hasReport || survey.errors[directory.Member] != nil; {
+			case isSilent && (!isRelay || appointment.IsRevoked[directory.Member]):
+			case !isSilent && (report.coversIndex(directory, survey.Head) || report.IsSigning && !report.IsIndexUndecided):
+				return nil // Under load, the report of one that signs can be older than the head.
+			case isSilent || report.IsIndexUndecided:
 				holders = append(holders, directory.Member)
 			}
 		}

@@ -102,3 +102,26 @@ func TestUndecidedRelaysBlockOnlyAnEpochThatCouldVoidAcceptedMessages(t *testing
 		})
 	}
 }
+
+// The directories of the first attempt all answer, but have not fetched the index yet.
+func TestRepeatedAppointmentAwaitsTheEarlierHolderOfTheIndex(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.setChains(3, "aaa", "aaa")
+	first, err := network.publishEpoch(1, 2, 3, 4)
+	checkNoError(t, err)
+	network.mutex.Lock()
+	for member := range network.relays {
+		network.relays[member].epoch, network.relays[member].checkpoints = first, nil
+	}
+	reportCount := 0
+	network.relays[0].editReport = func(report *Report) {
+		if reportCount++; reportCount < 4 {
+			report.Error = "it is not running yet"
+		}
+	}
+	network.mutex.Unlock()
+	epoch, err := network.publishEpoch(1, 2, 3, 4)
+	if checkNoError(t, err); epoch.IndexSource != chain.IndexInherited {
+		t.Errorf("the index source is %d; expected the inherited index", epoch.IndexSource)
+	}
+}

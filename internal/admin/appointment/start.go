@@ -38,6 +38,21 @@ func (survey *Survey) awaitsBase(epoch *chain.Epoch) bool {
 	return len(working) >= epoch.GetTerm().GetQuorum() && survey.hasUnreplicatedBase()
 }
 
+// cutAtReplicated takes the hash of the shorter index from two directories, of which one is honest, or from the only one.
+func (survey *Survey) cutAtReplicated(ctx context.Context, base chain.Header) (chain.Header, error) {
+	members, later := ListMembers(survey.Epoch), survey.caller.newSurvey()
+	later.callRelays(ctx, survey.listAnswering(members), Request{IndexSpan: &chain.Range{First: base.IndexStart, End: base.ReplicatedEnd}})
+	countByHash := map[chain.Hash]int{}
+	for _, report := range later.reports {
+		if hash := report.IndexHash; hash != nil {
+			if countByHash[*hash]++; countByHash[*hash] == min(len(members), 2) {
+				return base.CutAtReplicated(*hash), nil
+			}
+		}
+	}
+	return base, fmt.Errorf("%w, and too few directories can give the index without them; repeat the command, if need be with --rebuild-index", errBaseUnreplicated)
+}
+
 func (survey *Survey) waitUntilSigning(ctx context.Context, relays []roster.Index, epoch *chain.Epoch) error {
 	for indexReachableAt, baseAwaitedSince := time.Now(), time.Now(); ; relays = ListMembers(epoch) {
 		survey.callRelays(ctx, relays, Request{Epoch: epoch.Bytes()})

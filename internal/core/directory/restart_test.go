@@ -80,3 +80,29 @@ func TestPausedChainReplicatesNothingAfterItsHeadAndResumes(t *testing.T) {
 		c.awaitReplicated(10*time.Second, tips...)
 	}
 }
+
+func TestEpochKeepsAnIndexThatIsCutAtTheFloor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4, editParameters: setShortHistory})
+	channel := c.signChannel(2, "channel")
+	c.poolAt(c.hosts, channel[0])
+	c.runUntil(40*time.Second, "a floor", func() bool { return c.head.Floor > 0 })
+	c.confirmingShare = 0.3
+	tips := c.broadcastTips(1)
+	c.runFor(3 * time.Second)
+	hash, err := c.hosts[1].ReadIndexHash(chain.Range{End: c.head.ReplicatedEnd})
+	if hash == nil || c.head.Listed.End != 2 || c.head.ReplicatedEnd != 1 {
+		t.Fatalf("the hash is %v, with the error %v, at the head %+v", hash, err, c.head)
+	}
+	base, last := c.head.CutAtReplicated(*hash), c.head
+	// The cluster compares the next checkpoint with the one at the base's height.
+	delete(c.positions, tips[0].ID())
+	for height := last.ReplicatedHeight + 1; height < last.Height; height++ {
+		delete(c.checkpoints, height)
+	}
+	c.checkpoints[last.Height] = certification{chain.NewCheckpoint(base, nil, nil), c.now.Add(-gossipDelay)}
+	c.signEpoch(base, chain.IndexInherited, c.hosts)
+	c.confirmingShare = 0.7
+	c.poolAt(c.hosts, channel[1])
+	c.awaitRecovery(c.hosts, tips[0], channel[1])
+}

@@ -45,6 +45,22 @@ func (transfer *indexTransfer) advanceTo(first chain.Position, firstHash chain.H
 // hasIndex reports whether the index matches the sequencer's state. Until then the directory only stores entries and votes.
 func (g *group) hasIndex() bool { return g.transfer == nil && !g.isRebuilding }
 
+// ReadIndexHash returns the hash of the index over span, or nil unless this is a working directory whose chain has those positions.
+func (directory *Directory) ReadIndexHash(span chain.Range) (*chain.Hash, error) {
+	g := directory.group
+	if g == nil || !g.hasIndex() || span.First != g.sequencer.state.header.IndexStart || span.End > g.sequencer.state.header.Listed.End {
+		return nil, nil
+	}
+	if span.IsEmpty() {
+		return &chain.Hash{}, nil
+	}
+	chunk, err := g.index.readLastChunk(span)
+	if err != nil {
+		return nil, err
+	}
+	return new(chunk.computeHash()), nil
+}
+
 func (g *group) prepareIndex() error {
 	if g.transfer != nil {
 		if err := g.advanceTransfer(); err != nil || g.transfer != nil {

@@ -85,6 +85,8 @@ type Core interface {
 	HandleRegistryChange(now clock.Local, change *chain.RegistryChange)
 	// PauseChain keeps a directory from ending checkpoints for some seconds, or until the next epoch.
 	PauseChain(now clock.Local)
+	// ReadIndexHash is that of directory.Directory.
+	ReadIndexHash(span chain.Range) (*chain.Hash, error)
 
 	// GetStatus describes the node's health.
 	GetStatus(now clock.Local) Status

@@ -46,6 +46,11 @@ func (node *Node) HandleRegistryChange(now clock.Local, change *chain.RegistryCh
 // PauseChain implements Core.
 func (node *Node) PauseChain(now clock.Local) { node.directory.PauseChain(now) }
 
+// ReadIndexHash implements Core.
+func (node *Node) ReadIndexHash(span chain.Range) (*chain.Hash, error) {
+	return node.directory.ReadIndexHash(span)
+}
+
 func listDirectoryWarnings(status directory.Status) []Warning {
 	switch {
 	case status.Problem != nil:

@@ -16,14 +16,11 @@ func (header *Header) WithoutUnreplicated() Header {
 	return base
 }
 
-// CutAtReplicated is WithoutUnreplicated, but keeps the index if last is the checkpoint that lists the last replicated position. last may be nil.
-func (header *Header) CutAtReplicated(last *Header) (Header, IndexSource) {
+// CutAtReplicated is WithoutUnreplicated for IndexInherited. indexHash covers the positions from IndexStart to ReplicatedEnd.
+func (header *Header) CutAtReplicated(indexHash Hash) Header {
 	base := header.WithoutUnreplicated()
-	if last == nil || last.Listed.End != header.ReplicatedEnd || last.ExtendHistoryHash() != header.ReplicatedHash || last.IndexStart != header.IndexStart {
-		return base, IndexFromFloor
-	}
-	base.IndexStart, base.IndexHash = last.IndexStart, last.IndexHash
-	return base, IndexInherited
+	base.IndexStart, base.IndexHash = header.IndexStart, indexHash
+	return base
 }
 
 // WithoutHistory returns a base for IndexFromFloor after most relays have lost their data. It voids all listings

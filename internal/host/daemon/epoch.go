@@ -15,10 +15,10 @@ import (
 	"treecast/internal/host/version"
 )
 
-// A stored checkpoint is read in the background, so the request polls for it.
+// The disk is read in the background, so a request polls for the result.
 const (
-	checkpointReadInterval    = 20 * time.Millisecond
-	maxCheckpointReadAttempts = 100
+	readPollInterval    = 20 * time.Millisecond
+	maxReadAttemptCount = 100
 )
 
 // receiveEpochs passes a new network's first epoch to the core, and lets the operator's calls pass later ones.
@@ -103,9 +103,14 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 	if status.Chain.Epoch != nil {
 		report.Epoch = status.Chain.Epoch.Bytes()
 	}
+	if span := request.IndexSpan; span != nil {
+		if report.IndexHash, err = pollRead(daemon.driver, func() (*chain.Hash, error) { return daemon.driver.core.ReadIndexHash(*span) }); err != nil {
+			return report, err
+		}
+	}
 	checkpoint := status.Chain.HeadCheckpoint
 	if request.Position != nil {
-		checkpoint, err = daemon.readCheckpoint(*request.Position)
+		checkpoint, err = pollRead(daemon.driver, func() (*chain.Checkpoint, error) { return daemon.store.Log().ReadCheckpoint(*request.Position) })
 	}
 	if checkpoint != nil {
 		report.Checkpoint = checkpoint.Bytes()
@@ -113,13 +118,14 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 	return report, err
 }
 
-func (daemon *daemon) readCheckpoint(position chain.Position) (checkpoint *chain.Checkpoint, err error) {
-	for range maxCheckpointReadAttempts {
-		daemon.driver.runEvent(func(clock.Local) { checkpoint, err = daemon.store.Log().ReadCheckpoint(position) })
+// pollRead repeats read as an event of the core until it succeeds.
+func pollRead[Value any](driver *driver, read func() (Value, error)) (value Value, err error) {
+	for range maxReadAttemptCount {
+		driver.runEvent(func(clock.Local) { value, err = read() })
 		if err == nil {
 			break
 		}
-		time.Sleep(checkpointReadInterval)
+		time.Sleep(readPollInterval)
 	}
-	return checkpoint, err
+	return value, err
 }

@@ -40,8 +40,6 @@ type operator struct {
 	// checkpoints has the first one of each height of epoch. forkHeight is the lowest with a second one, or chain.MaxPosition.
 	checkpoints map[chain.Height]*chain.Checkpoint
 	forkHeight  chain.Height
-	// listingHeaders has the checkpoints of all epochs that list anything, by their result of ExtendHistoryHash.
-	listingHeaders map[chain.Hash]*chain.Header
 }
 
 func deriveOperatorKey(plan *scenario.Plan) keys.OperatorPrivate {
@@ -70,7 +68,7 @@ func newOperator(simulation *simulation) (*operator, error) {
 	planned := slices.DeleteFunc(slices.Clone(plan.Events), func(planned scenario.Event) bool { return planned.Kind != scenario.EventIssueEpoch })
 	return &operator{
 		simulation: simulation, epochs: []*chain.Epoch{first}, epoch: first, planned: planned, repairAt: never,
-		checkpoints: map[chain.Height]*chain.Checkpoint{}, forkHeight: chain.MaxPosition, listingHeaders: map[chain.Hash]*chain.Header{},
+		checkpoints: map[chain.Height]*chain.Checkpoint{}, forkHeight: chain.MaxPosition,
 	}, err
 }
 
@@ -221,9 +219,6 @@ func (operator *operator) appoint(now time.Duration, members []roster.Index) err
 }
 
 func (operator *operator) recordCheckpoint(checkpoint *chain.Checkpoint) {
-	if !checkpoint.Listed.IsEmpty() {
-		operator.listingHeaders[checkpoint.ExtendHistoryHash()] = &checkpoint.Header
-	}
 	switch known := operator.checkpoints[checkpoint.Height]; {
 	case checkpoint.Epoch != operator.epoch.ID():
 	case known == nil:
@@ -311,7 +306,12 @@ func (operator *operator) findBase(now time.Duration, relays []*peer) (chain.Hea
 	case base.Listed.End > base.IndexStart && (hasIndexFailed || !slices.ContainsFunc(statuses, hasIndex)):
 		return base.WithoutUnreplicated(), chain.IndexFromFloor
 	case operator.isBaseWithheld():
-		return base.CutAtReplicated(operator.listingHeaders[base.ReplicatedHash])
+		for _, relay := range relays {
+			if hash, _ := relay.core.ReadIndexHash(chain.Range{First: base.IndexStart, End: base.ReplicatedEnd}); hash != nil {
+				return base.CutAtReplicated(*hash), chain.IndexInherited
+			}
+		}
+		return base.WithoutUnreplicated(), chain.IndexFromFloor
 	}
 	return base, chain.IndexInherited
 }
