@@ -371,6 +371,7 @@ func recoverFromOutdatedRosters(isAfterBreakIn bool) func(*Network, Group) {
 
 func failBackWithEqualSerial(usesBackup bool) func(*Network, Group) {
 	return func(network *Network, nodes Group) {
+		nodes[0].Broadcast(single) // All relays then follow the chain, so that a new epoch needs no gap.
 		backup := network.BackUpState()
 		network.CutOff(network.Operator)
 		network.BlockJoinService(nodes)
