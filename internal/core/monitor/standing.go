@@ -46,7 +46,9 @@ func (record *standing) isOutOfPools() bool { return record.isExcluded && record
 
 func (record *standing) recordPass(now clock.Local, own role, class int) {
 	record.histories[own].passCounts[class]++
-	record.histories[own].passCounts[anyClass]++
+	if class != firstHopClass {
+		record.histories[own].passCounts[anyClass]++
+	}
 	if !record.isExcluded || !record.hasServedTerm(now) {
 		return
 	}
