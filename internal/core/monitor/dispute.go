@@ -45,12 +45,8 @@ const (
 
 func (own role) getOpposite() role { return roleReceiver - own }
 
-// anyClass stands for all classes of edges but firstHopClass. While most probes are lost early, most
-// passes are those of the first layer, and they would hide a relay that drops in all others.
-const (
-	anyClass      = classCount
-	firstHopClass = 0
-)
+// anyClass stands for all classes of edges.
+const anyClass = classCount
 
 // dispute is a probe that was lost on one edge.
 type dispute struct {
@@ -176,7 +172,7 @@ func (monitor *Monitor) computeEvidence(relay roster.Index, own role, class int)
 	var lossCount, incidentLossCount, expectedSum float64
 	var incidentAt clock.Local
 	for _, lost := range slices.Backward(past.disputes) {
-		if class != lost.class && (class != anyClass || lost.class == firstHopClass) || !monitor.isUnexplained(lost, own) ||
+		if class != anyClass && class != lost.class || !monitor.isUnexplained(lost, own) ||
 			!monitor.isCredible(lost.emitter) || !monitor.isCredible(lost.ends[own.getOpposite()].relay) {
 			continue
 		}

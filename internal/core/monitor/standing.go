@@ -46,9 +46,7 @@ func (record *standing) isOutOfPools() bool { return record.isExcluded && record
 
 func (record *standing) recordPass(now clock.Local, own role, class int) {
 	record.histories[own].passCounts[class]++
-	if class != firstHopClass {
-		record.histories[own].passCounts[anyClass]++
-	}
+	record.histories[own].passCounts[anyClass]++
 	if !record.isExcluded || !record.hasServedTerm(now) {
 		return
 	}
