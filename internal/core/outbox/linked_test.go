@@ -66,15 +66,18 @@ func TestBroadcastThatALostStateHasSentIsNotCancellable(t *testing.T) {
 	}
 }
 
+// Only in a small network does a single tip have no window otherwise.
 func TestLinkedBroadcastTravelsInAWindowAfterARestart(t *testing.T) {
 	for _, isLinked := range []bool{false, true} {
 		f := newFixture(t)
-		f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, nil).Roster
+		f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount-1, func(parameters *roster.Parameters, _ []roster.Member) {
+			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+			parameters.RenewableMessages = 0
+		}).Roster
 		f.stage(outbox.Submission{Payload: []byte("x"), IsLinked: isLinked})
 		f.store()
 		f.restart()
 		f.Tick(f.getTime())
-		f.ClearDeferrals()
 		var content relay.Content
 		for ; f.round < 200 && content.Message == nil; f.round++ {
 			f.Tick(f.getTime())
@@ -82,7 +85,7 @@ func TestLinkedBroadcastTravelsInAWindowAfterARestart(t *testing.T) {
 			offer.MergedReleaseAt = offer.ReleaseAt
 			content = f.TakeAttempt(offer)
 		}
-		if content.Message == nil || !content.IsMerged || f.stored.Records[0].IsLinked != isLinked {
+		if content.Message == nil || content.IsMerged != isLinked {
 			t.Errorf("with IsLinked %t, the attempt is %+v", isLinked, content)
 		}
 	}

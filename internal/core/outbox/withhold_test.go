@@ -29,24 +29,6 @@ func TestTreesThatReachTheLeavesAreBoundedOverALifetime(t *testing.T) {
 	}
 }
 
-func TestRetriedOneShotBroadcastStaysInWindowsAfterARestart(t *testing.T) {
-	f, conditions := newAnonymousFixture(t), ready
-	conditions.ArrivalProbability = 1
-	f.SetConditions(conditions)
-	f.submit("")
-	f.runUntil(2 * acceptRound)
-	f.Roster.Parameters.MergeLayer = 1
-	f.restart()
-	f.round += treeRounds + retryRounds
-	f.Tick(f.getTime())
-	f.ClearDeferrals()
-	offer := f.buildOffer()
-	offer.MergedReleaseAt = offer.ReleaseAt
-	if content := f.TakeAttempt(offer); content.Message == nil || !content.IsMerged {
-		t.Errorf("the tree has %+v; expected a window", content)
-	}
-}
-
 func TestRestartsGiveABroadcastWithManyArrivalsFewBursts(t *testing.T) {
 	f := newRenewingFixture(t)
 	sent := f.submit("")

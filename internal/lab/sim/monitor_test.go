@@ -129,33 +129,38 @@ func TestCrashedRelaysAreLeftOutSoonAndReportsReplaceHeartbeats(t *testing.T) {
 
 func TestPaceFollowsTheLoadAndTheDirectory(t *testing.T) {
 	t.Parallel()
-	plan := scenariotest.ParsePlan(t, mergingNetwork+`
+	t.Run("trees", func(t *testing.T) { checkPace(t, "channel_share = 1\nchannel_length = 1\nunlimited = true", 0) })
+	// A window of 10 rounds at the quiet pace hides its tip from the monitor for 15 s.
+	t.Run("windows", func(t *testing.T) { checkPace(t, "", 15) })
+}
+
+// checkPace takes further keys of the busy phase, and the seconds by which everything after its start may be later.
+func checkPace(t *testing.T, busyKeys string, delay int) {
+	t.Parallel()
+	plan := scenariotest.ParsePlan(t, mergingNetwork+fmt.Sprintf(`
 		[[phase]]
 		duration_s = 70
 		rate = 0.5
 		payload_size = 64
 		channel_share = 0.5
-		# These tips need no window, which would hide them from the monitor for 12 s of the quiet pace.
 		[[phase]]
 		duration_s = 15
 		rate = 10
 		payload_size = 64
-		channel_share = 1
-		channel_length = 1
-		unlimited = true
+		%s
 		[[phase]]
-		duration_s = 115
+		duration_s = %d
 		rate = 0.5
 		payload_size = 64
 		channel_share = 0.5
 		[[fault]]
 		kind = "directory_loss"
-		at_s = 170`)
+		at_s = %d`, busyKeys, 115+delay, 170+delay))
 	run := runMonitoredPlan(t, plan)
 	for _, period := range []struct {
 		firstSecond int
 		isQuiet     bool
-	}{{30, false}, {60, true}, {80, false}, {135, false}, {162, true}, {193, false}} {
+	}{{30, false}, {60, true}, {80 + delay, false}, {135, false}, {162 + delay, true}, {193 + delay, false}} {
 		// 5 s have 9 rounds.
 		first, last := run.statuses[period.firstSecond], run.statuses[period.firstSecond+5]
 		treeCount := last.Counters[counter.TreeEmitted] - first.Counters[counter.TreeEmitted]
@@ -163,7 +168,7 @@ func TestPaceFollowsTheLoadAndTheDirectory(t *testing.T) {
 			t.Errorf("%d trees in the 5 s from second %d; expected quiet to be %t", treeCount, period.firstSecond, period.isQuiet)
 		}
 	}
-	for second, status := range run.statuses[:170] {
+	for second, status := range run.statuses[:170+delay] {
 		absentCount := len(slices.DeleteFunc(slices.Clone(status.Absence), func(bits byte) bool { return bits == 0 }))
 		if absentCount > 0 || status.HopSuccess < 0.99 {
 			t.Errorf("second %d: the bitmap leaves out %v, and hop success is %.3f; expected nobody and at least 0.99",
