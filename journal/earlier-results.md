@@ -104,7 +104,8 @@ short ones ran at 9925a08c, and the others with the outbox of 6159807a. `mass-re
 `window-slow` were not run. Two results were unexpected, and neither has been analyzed.
 
 - `radio-desks` breaks P1: 31 deliveries or skips at desks with a download budget were late, the first one at 31.0 s.
-- `counted-copies` should break P4 among its 2,000 peers, but named only 0.5% among 1,000.
+- `counted-copies` should break P4 among its 2,000 peers, but named only 0.5% among 1,000. We explained that later: it predates the monitor that excludes first hops which drop.
+  With 1,000 peers, 160 tips a second and seed 44001, it names 1.9% (7.3) under an honest monitor, and 29.7% (21.2 to 39.9) under the corrupt one that it now has.
 
 `plan` assumes 1.3 s of gossip, and the measured p99 among 50,000 peers is 1.1 s. With `--gossip-s 1.1`, it recommends
 twelve layers instead of the default's eleven, for conversations of 51 tips instead of 50.

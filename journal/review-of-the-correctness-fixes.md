@@ -30,7 +30,7 @@ No test was weakened. The test of a download budget below the minimum now expect
 | A test of the outbox replaced the two schedules of an early acceptance | It covers less. Both are kept schedules again |
 | `findLosses` counts every discarded history and permitted fork, and a loss ends the check of gaps without a cause | Weaker. A discarded history now needs the lost disks of half of the relays, and a gap before the first loss needs its own cause |
 | `checkLateCatchUp` has no limit after a loss, or for a desk with a budget | Weaker. After a loss, the 30 s now count from the last absence or epoch, unless the peer has a gap for the tip. A desk with a budget has the drain limit, as before |
-| Invariant 9 permits more than two repeats, with a doubling delay | Weaker on purpose. Its cost to anonymity is not measured |
+| Invariant 9 permits more than two repeats, with a doubling delay | Weaker on purpose. No scenario forces repeats. Each is one more burst of windows, within the limit of 120 arrivals. As stand-ins, 12 forced bursts named 0.4% (1.3) like 3, and a series of 30 released windows 0.2% (0.4) |
 | The later marks of `postpone` | As strong: the control names 26.2%, against 25.5% before |
 | Three pooled seeds of `signed-hour` | As strict: each passes alone |
 | `AllowNeedlessGaps`, the repeated `join` of an earlier release, and `.ci/run` | Not weaker |

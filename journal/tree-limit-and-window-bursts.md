@@ -1,5 +1,8 @@
 # A hard tree limit, and bursts of windows
 
+The tree limit has since given way to [windows for every tip](bugs/fake-load-links-single-tips.md#windows-for-every-tip). Tips still take minutes while colluders drop and no directory monitors.
+Every roster that `operator init` begins has the operator's node, so that happens only while the directories are down, when no tip is accepted either.
+
 ## The problem
 
 A single tip went on in windows once about 4 of its trees had arrived, by an estimate that colluders can bias. With desks behind NAT,

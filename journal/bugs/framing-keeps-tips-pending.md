@@ -25,5 +25,8 @@ Listing pairs whole would improve only those 500 s. The monitor needs evidence t
 **Why debts cannot tell them apart.** An honest relay's probe ends at the first colluder, and a colluder's probe frames two honest relays. Each loss thus has one colluder and two honest parties, and there are twice as many honest relays.
 A trace shows nine debts of the same size, and 1 to 6 nats against each colluder, because colluders pass the probes of the first layer. The three are the only relays that together touch every loss, so a search for such a set is the next thing to try.
 
+**A second attempt** left the first layer out of a relay's total. The commit is "Judge a relay's first layer apart from its other layers", which the next one reverts. Hops then failed for over a minute with 1 of 48 seeds, instead of 4 of 16.
+Testing both totals left 4 of 32, and keeping 128 disputes 3 of 16. The first variant is promising, but it does not end the bug, and weakens the evidence against droppers in large networks by an amount that we have not measured.
+
 Few seeds of the schedule kept tips pending, and each change of the core moved them. The expected failure `TestMonitorRemovesThreeFramersOfNineRelays` therefore shows the cause instead:
 with 4 of 16 seeds, hops fail beyond `fault_bound` for over a minute.

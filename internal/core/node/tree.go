@@ -1,6 +1,7 @@
 package node
 
 import (
+	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
 	"treecast/internal/format/message"
 )
@@ -21,6 +22,7 @@ func (node *Node) recordTree(content *message.Message) {
 	if node.roster.IsLarge() {
 		hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))
 		node.arrivalProbability = node.estimateArrivalProbability(hopSuccess)
+		node.windowBurstSize = outbox.ComputeWindowBurstSize(node.roster.Parameters, hopSuccess)
 	}
 }
 

@@ -37,6 +37,15 @@ func computeWindowSuccess(parameters roster.Parameters, hopSuccess float64) floa
 	return mergeProbability * parameters.Fanout[stemLength:].PathProbability(hopSuccess)
 }
 
+// ComputeWindowBurstSize returns the number of windows of which about one is released when each hop succeeds
+// with probability hopSuccess, up to max_burst_size. Overlapping those adds few releases to sending them in turn.
+func ComputeWindowBurstSize(parameters roster.Parameters, hopSuccess float64) int {
+	if parameters.MergeLayer == 0 {
+		return 1
+	}
+	return int(min(math.Round(1/computeWindowSuccess(parameters, hopSuccess)), float64(parameters.MaxBurstSize)))
+}
+
 // isInAnonymousChannel reports whether the evidence against the sender of e adds up with
 // that of other broadcasts.
 func (e *entry) isInAnonymousChannel() bool {
@@ -57,8 +66,8 @@ func (outbox *Outbox) needsMerge(due *entry) bool {
 	return outbox.Roster.Parameters.MergeLayer != 0 && (outbox.isAnonymous(due) || due.hasOtherEvidence())
 }
 
-// getBurstSize returns the attempts of the burst that is due. The number of windows follows from
-// failures and not from a measured loss, so colluders cannot raise it for a series of tips.
+// getBurstSize returns the attempts of the burst that is due. The number of windows grows only with
+// failures, so colluders cannot raise it for a series of tips by faking a loss.
 func (outbox *Outbox) getBurstSize(due *entry) int {
 	windowCount := outbox.Roster.Parameters.CountChannelWindows(due.burstCount)
 	switch {
@@ -69,6 +78,8 @@ func (outbox *Outbox) getBurstSize(due *entry) int {
 	case due.hasOtherEvidence():
 		return 1
 	}
+	// Without a loss, the leaves have shed the tip, and more windows would only add load and spend its maxArrivalCount.
+	windowCount = min(windowCount, max(outbox.conditions.WindowBurstSize, 1))
 	// A corrupt monitor raises the colluders' share of the pools by leaving out honest relays.
 	return min(windowCount, outbox.Roster.GetSingleTipLimits(outbox.getAbsentShare()).MaxWindowCount)
 }

@@ -50,7 +50,8 @@ func TestAnonymousTipTravelsOnlyInWindows(t *testing.T) {
 		burstSize  int
 		expected   []int
 	}{
-		"single tip":        {outbox.Submission{}, 3, []int{-1, -1, -2, -3, -4, -5, -5}},
+		"no loss":           {outbox.Submission{}, 1, []int{-1, -1, -1, -1, -1}},
+		"some loss":         {outbox.Submission{}, 2, []int{-1, -1, -2, -2, -2}},
 		"raised burst size": {outbox.Submission{}, 7, []int{-1, -1, -2, -3, -4, -5, -5}},
 		"channel":           {outbox.Submission{Channel: "a"}, 5, []int{-1, -1, -2, -3}},
 		"unlimited channel": {outbox.Submission{Channel: "a", IsUnlimited: true}, 5, []int{5, 5}},
@@ -60,7 +61,7 @@ func TestAnonymousTipTravelsOnlyInWindows(t *testing.T) {
 		f.submitMany(test.submission, 1)
 		var actual []int
 		for range test.expected {
-			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: test.burstSize}, 10))
+			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: test.burstSize, WindowBurstSize: test.burstSize}, 10))
 		}
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: bursts of %v; expected %v", name, actual, test.expected)
@@ -79,10 +80,19 @@ func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
 		f.submit("")
 		var actual []int
 		for range expected {
-			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: 7, Bitmap: bitmap}, 10))
+			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: 7, WindowBurstSize: 5, Bitmap: bitmap}, 10))
 		}
 		if !slices.Equal(actual, expected) {
 			t.Errorf("with %d%% of the relays absent: bursts of %v; expected %v", absentPercent, actual, expected)
+		}
+	}
+}
+
+func TestWindowsOverlapOnlyUnderLoss(t *testing.T) {
+	parameters := roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	for hopSuccess, expected := range map[float64]int{1: 1, 0.95: 1, 0.9: 2, 0.7: int(parameters.MaxBurstSize), 0: int(parameters.MaxBurstSize)} {
+		if actual := outbox.ComputeWindowBurstSize(parameters, hopSuccess); actual != expected {
+			t.Errorf("hop success %v gave %d windows; expected %d", hopSuccess, actual, expected)
 		}
 	}
 }
@@ -93,7 +103,7 @@ func TestSeriesOfTipsGetsNoTreeUnderAFakeLoad(t *testing.T) {
 		f := newMergingFixture(t)
 		for index := range 12 {
 			sent := f.submit("")
-			if actual := f.takeBurst(outbox.Conditions{BurstSize: 7}, 10); actual != -1 {
+			if actual := f.takeBurst(outbox.Conditions{BurstSize: 7, WindowBurstSize: 5}, 10); actual != -1 {
 				t.Errorf("with %d fake tips after each, tip %d has a burst of %d; expected one window", fakeTipCount, index, actual)
 			}
 			f.receive(sent)
