@@ -21,7 +21,7 @@ func TestForgedLossEndsInThePastAndHidesNoLaterOne(t *testing.T) {
 	forger := *d.signer
 	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
 	d.reportLoss(&forger, d.now.Network.Add(365*24*time.Hour))
-	d.run(time.Minute)
+	d.runWithHeads(time.Minute)
 	if gap, _ := d.log.ReadGap(0); gap.Until > d.now.Network {
 		t.Errorf("the gap ends %v from now", gap.Until.Sub(d.now.Network))
 	}
@@ -51,5 +51,17 @@ func TestSingleDirectoryForgesAtMostTwoGaps(t *testing.T) {
 	d.assertLog(nil, nil)
 	if gap, _ := d.log.ReadGap(1); gap.Until < confirmedAt {
 		t.Errorf("the last gap ends %v before most relays confirmed the next epoch", confirmedAt.Sub(gap.Until))
+	}
+}
+
+func TestGapCoversATrueLossThatIsAheadOfTheNodesTime(t *testing.T) {
+	d := newDesk(t)
+	honest, lostAt := *d.signer, d.now.Network.Add(time.Minute)
+	d.HandleEpoch(d.now, d.signer.StartEpoch(0))
+	d.reportLoss(&honest, lostAt)
+	d.run(2 * time.Minute)
+	d.assertLog(nil)
+	if gap, _ := d.log.ReadGap(0); gap.Until < lostAt {
+		t.Errorf("the gap ends %v before the loss", lostAt.Sub(gap.Until))
 	}
 }

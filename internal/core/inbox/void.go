@@ -185,6 +185,9 @@ func (inbox *Inbox) recordLoss() {
 		from = max(from, own.ReplicatedTime)
 	}
 	until, isFinal := inbox.boundLoss()
+	if until == 0 {
+		return
+	}
 	gap := Gap{From: min(from, until), Until: until}
 	void.RecordedUntil = loss.ReplicatedTime
 	if (!isOwnBranch || void.CompleteEnd < loss.ReplicatedEnd) && (gap.From < epoch.Gap.From || gap.Until > epoch.Gap.Until) {
@@ -196,15 +199,18 @@ func (inbox *Inbox) recordLoss() {
 	inbox.saveProgress(true)
 }
 
-// boundLoss returns the end of the gap for Void.Loss, and whether that covers all further reports of its epoch. A single directory can sign any number of reports
-// with any date. So its second gap reaches up to a checkpoint of this epoch that most relays have confirmed, and no true report is later.
+// boundLoss returns the end of the gap for Void.Loss, or 0 while that is unknown, and whether it covers all further reports of its epoch.
+// A single directory can sign any number of reports with any date. So its second gap, or one that would end in the future,
+// reaches up to a checkpoint of this epoch that most relays have confirmed. No true report is later.
 func (inbox *Inbox) boundLoss() (until clock.Network, isFinal bool) {
 	loss, head := &inbox.void.Loss, inbox.Chain.Head()
-	if len(loss.Epoch.GetTerm().Directories) > 1 {
-		return loss.Head.ReplicatedTime, false
-	}
-	if inbox.void.RecordedUntil > 0 && head.ReplicatedHeight > inbox.Chain.Epoch().Base.Height {
+	isAhead := loss.Head.ReplicatedTime > max(inbox.now.Network, head.Time)
+	switch {
+	case len(loss.Epoch.GetTerm().Directories) > 1:
+	case (isAhead || inbox.void.RecordedUntil > 0) && head.ReplicatedHeight > inbox.Chain.Epoch().Base.Height:
 		return head.ReplicatedTime, true
+	case isAhead:
+		return 0, false
 	}
-	return min(loss.Head.ReplicatedTime, max(inbox.now.Network, head.Time)), false
+	return loss.Head.ReplicatedTime, false
 }

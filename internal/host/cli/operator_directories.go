@@ -107,7 +107,7 @@ func (flags AppointmentFlags) applyChange(state *operator.Operator, change opera
 		fmt.Println("The relays cannot rule out that accepted tips were lost, so every desk shows a gap.")
 	}
 	if epoch.LacksHandover() {
-		fmt.Fprintln(os.Stderr, "Warning: the previous directory has not handed over, so whoever has its database can make each desk show up to two false gaps.")
+		fmt.Fprintln(os.Stderr, "Warning: the previous directory has not handed over, so whoever has its database can make each desk show false gaps at this change.")
 	}
 	if err != nil {
 		return err
