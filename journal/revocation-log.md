@@ -24,11 +24,13 @@ An independent test of the first version found these holes on real processes, be
 |---|---|---|
 | A merge admitted a desk that had joined only at the lost host, and that the standby had revoked by name | If such a revocation exists, a fork's unnamed members stay out until `readmit` | `TestMergeReadmitsNoDeskThatWasRevokedByName` |
 | A merge silently shut out a revoked desk that had returned at the other copy | `recover` names it, as after an adoption | `TestMergeNamesADeskThatHasReturnedOnlyAtTheOtherCopy` |
+| By reading, a desk's new key at one copy passed for its revocation at the other | The two have different IDs, and adopting a roster that lacks a revocation readmits no revoked desk | `TestNewKeyAtAnotherCopyUndoesNoRevocation` |
+| By reading, `--undo` was ignored for a roster with a lower serial | It applies | `TestUndoOfAForkKeepsNoneOfItsRevocations` |
 | Revocations of the previous release were not listed | The first roster after the upgrade lists them as one | `TestRevocationOfAnEarlierReleaseEntersTheLog` |
 | The key of the operator's node was exempt, on the wrong guess that members would never get a roster with its old one | It counts like any other | `TestOutdatedRegistryRestoresNoDirectoryKey` |
 | All upgraded nodes refused the rosters of a standby with the previous release, so its revocations had no effect | This release always writes the list, and a roster without one is not checked. So a host of the previous release is as unsafe as before | `TestStandbyOfAnEarlierReleaseCanPublish` |
 
-**Limit.** The list has 32 IDs, and an older one counts as included. So [a copy that has signed 32 more revoking rosters](bugs/long-fork-undoes-revocation.md) than the network is accepted. While it is cut off, each of those `revoke`
+**Limit.** The list has 32 IDs, and an older one counts as included. So [a copy that has signed 16 to 32 more revoking rosters](bugs/long-fork-undoes-revocation.md) than the network is accepted. While it is cut off, each of those `revoke`
 commands fails, unless the operator has confirmed that no network runs.
 
 **Cost.** A roster grows by up to 144 bytes. A desk that alone got a lost host's revocation or change of key sends nothing until the operator repeats or merges it; it used to drop that revocation silently.

@@ -1,8 +1,8 @@
-# Open: an outdated copy with 32 more revoking rosters can undo a revocation
+# Open: an outdated copy with 16 to 32 more revoking rosters can undo a revocation
 
 **Found by** the design of [the list of revocations](../revocation-log.md), which leaves it of [two](no-network-fork-undoes-revocation.md) [earlier](revoked-relays-confirm-recovery.md) bugs.
 
-**Symptom.** An outdated copy of the operator's state gets a higher serial in one of those ways, and signs 32 more rosters that revoke or replace a key than the network has. Members then take its roster.
+**Symptom.** An outdated copy of the operator's state gets a higher serial in one of those ways, and signs 16 to 32 more rosters that revoke or replace a key than the network has. Members then take its roster.
 
 **Cause.** A roster lists 32 IDs, and a desk that was away for more cannot tell an evicted ID from a missing one.
 

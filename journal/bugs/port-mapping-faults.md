@@ -16,7 +16,7 @@ An independent test of the fix found the first of these further forms on real pr
 | Symptom | Cause | Fix |
 |---|---|---|
 | After a crash and a new private address, the UPnP mapping stayed with the previous address | The router answers error 718, and the new process did not know that address | The mapping's description has a hash of the API token. After error 718, the node deletes a mapping with its own description, and so never another desk's |
-| The mapping stayed on a service that disconnected later | Such a service accepts renewals | Each renewal asks for the status first |
+| The mapping stayed on a service that disconnected later | Such a service accepts renewals | Each renewal asks for the status first. It keeps the old mapping: a first version removed it, which would have closed the port at each renewal on a router with a wrong status |
 | A failed UDP renewal removed the working TCP mapping | Renewals used the rollback of the first request | They no longer do |
 | A stopping node deleted another host's mapping of its port | It deleted by port | It asks whose the mapping is |
 

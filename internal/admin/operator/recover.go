@@ -144,7 +144,7 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		return recovery, err
 	}
 	if forked := operator.forkedRoster.Swap(nil); forked != nil {
-		return operator.recoverFromFork(forked, newest)
+		return operator.recoverFromFork(forked, newest, isUndo)
 	}
 	skipped := operator.skippedRoster.Swap(nil)
 	err = operator.update(func(registry *registry) (err error) {
@@ -269,12 +269,15 @@ func (operator *Operator) ConfirmNoNetwork() error {
 func (registry *registry) mergeRoster(newest *roster.Roster, isUndo bool) (Recovery, error) {
 	isRetired := newest.Serial < registry.MinSerial
 	if isUndo && !isRetired {
-		return Recovery{}, fmt.Errorf("the key that signed roster %d is still valid; "+
-			"run \"treecast operator rotate-signing-key\" first", newest.Serial)
+		return Recovery{}, newValidKeyError(newest.Serial)
 	}
 	isKeyNewer := registry.FirstSkippedSerial != 0 && newest.Serial >= registry.FirstSkippedSerial &&
 		!slices.Contains(registry.HeldGenerations, newest.Serial/serialsPerSigningKey)
 	return registry.mergeMembers(newest, !isUndo && (!isRetired || isKeyNewer))
+}
+
+func newValidKeyError(serial uint64) error {
+	return fmt.Errorf("the key that signed roster %d is still valid; run \"treecast operator rotate-signing-key\" first", serial)
 }
 
 // mergeMembers gives each index of newest a desk, and moves the registry to its serial.
@@ -293,6 +296,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		}
 		recovery.AddedCount++
 	}
+	lacksRevocation := !newest.Revocations.Covers(roster.Header{Serial: registry.Serial, Revocations: registry.Revocations})
 	registry.Revocations = registry.Revocations.Merge(newest.Header)
 	if registry.NeedsRoster, registry.NeedsSerialGap = true, true; newest.Serial >= registry.Serial {
 		registry.Serial, registry.RosterDigest, registry.RelayCount = newest.Serial, digestRoster(newest), newest.RelayCount()
@@ -314,6 +318,8 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 			if joined != nil && joined.Keys.Identity == newest.Member(desk.Index).Keys.Identity {
 				desk.IsRevoked, desk.IsNewlyRevoked = false, false // Revoke cancels a join, so this one is later.
 			}
+			// A roster that may lack the desk's revocation does not end it with a new key.
+			desk.IsNewlyRevoked = desk.IsNewlyRevoked || lacksRevocation && desk.IsRevoked && !desk.IsUnconfirmed
 			if err = registry.adoptEntry(desk, newest.Member(desk.Index)); desk.IsRevoked && newest.IsActive(desk.Index) {
 				recovery.RevokedNames = append(recovery.RevokedNames, desk.Name)
 			}

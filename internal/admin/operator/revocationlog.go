@@ -15,16 +15,19 @@ import (
 // recordRevocations adds the keys that members lacks and newest, which may be nil, lists. It
 // also adds those that newest revokes if an earlier release has signed that.
 func (network *Network) recordRevocations(newest *roster.Roster, members []roster.Member) {
-	var earlier, removed []keys.IdentityPublic
+	var earlier, revoked, replaced []keys.IdentityPublic
 	for index := roster.Index(0); newest != nil && newest.Contains(index); index++ {
 		switch listed := newest.Member(index); {
 		case listed.IsRevoked && !newest.Revocations.IsPresent:
 			earlier = append(earlier, listed.Keys.Identity)
-		case !listed.IsRevoked && (members[index].IsRevoked || members[index].Keys.Identity != listed.Keys.Identity):
-			removed = append(removed, listed.Keys.Identity)
+		case listed.IsRevoked:
+		case members[index].IsRevoked:
+			revoked = append(revoked, listed.Keys.Identity)
+		case members[index].Keys.Identity != listed.Keys.Identity:
+			replaced = append(replaced, listed.Keys.Identity)
 		}
 	}
-	network.Revocations = network.Revocations.AddRevocation(earlier).AddRevocation(removed)
+	network.Revocations = network.Revocations.AddRevocation(earlier).AddRevocation(revoked).AddReplacement(replaced)
 }
 
 // isStolen reports whether the operator has declared the key of signed stolen.
@@ -44,13 +47,18 @@ func (desk *Desk) hasRetiredKey(identity keys.IdentityPublic) bool {
 }
 
 // recoverFromFork leaves a restored registry restored, because the network may have later rosters than forked.
-func (operator *Operator) recoverFromFork(forked, newest *roster.Roster) (recovery Recovery, err error) {
+func (operator *Operator) recoverFromFork(forked, newest *roster.Roster, isUndo bool) (recovery Recovery, err error) {
 	err = operator.update(func(registry *registry) (err error) {
 		if registry.lacksRoster(newest) {
 			return fmt.Errorf("the directory node has roster %d, which the registry lacks; run the command without --roster first", newest.Serial)
 		}
+		if isUndo && forked.Serial >= registry.MinSerial {
+			return newValidKeyError(forked.Serial)
+		} else if isUndo {
+			registry.Revocations.ReplacedEnd = registry.MinSerial
+		}
 		if registry.isStolen(forked) {
-			recovery, registry.NeedsRoster = Recovery{Serial: forked.Serial, AddedCount: forked.MemberCount() - registry.MemberCount}, true
+			recovery, registry.NeedsRoster = Recovery{Serial: forked.Serial, AddedCount: max(forked.MemberCount()-registry.MemberCount, 0)}, true
 			err = registry.addSpareEntries(max(minSpareCount, 2*recovery.AddedCount), forked.Serial)
 		} else {
 			recovery, err = registry.mergeForkedRoster(forked)

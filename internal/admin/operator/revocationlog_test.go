@@ -181,3 +181,30 @@ func TestMergeNamesADeskThatHasReturnedOnlyAtTheOtherCopy(t *testing.T) {
 		t.Errorf("RevokedNames is %q; expected 0", names)
 	}
 }
+
+func TestNewKeyAtAnotherCopyUndoesNoRevocation(t *testing.T) {
+	f := newFixture(t)
+	standby := f.restoreBackup()
+	_, err := standby.Recover(false)
+	checkNoError(t, errors.Join(err, f.Revoke([]string{"0"})))
+	standby.joinAndCheckIn(standby.rotate("0"))
+	checkError(t, f.publishRoster().CheckUpdate(standby.publishRoster().Certificate()), "would undo a revocation")
+	if names := f.recoverFrom(standby).RevokedNames; !slices.Equal(names, []string{"0"}) || f.publishRoster().IsActive(1) {
+		t.Errorf("RevokedNames is %q; expected 0, and a roster without that desk", names)
+	}
+}
+
+func TestUndoOfAForkKeepsNoneOfItsRevocations(t *testing.T) {
+	f := newFixture(t)
+	thief := f.restoreBackup()
+	checkNoError(t, errors.Join(thief.Revoke([]string{"0"}), f.RotateSigningKey(f.GetOperatorKeyFile())))
+	forged := thief.publishRoster()
+	f.publishRoster()
+	checkNoError(t, f.ImportRoster(thief.GetRosterFile()))
+	_, err := f.Recover(true)
+	checkNoError(t, err)
+	next := f.publishRoster()
+	if checkNoError(t, forged.CheckUpdate(next.Certificate())); !next.IsActive(1) {
+		t.Error("the undo has kept the thief's revocation")
+	}
+}

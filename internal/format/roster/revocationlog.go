@@ -19,12 +19,14 @@ const (
 	// The field is ReplacedEnd(8) Count(4) { ID(4) }.
 	revocationLogHeaderSize = 12
 	revocationIDSize        = 4
+
+	kindRevocation, kindReplacement = 0, 1
 )
 
 // ErrRevocationUndone is wrapped by the error of CheckUpdate for an update whose log does not cover the roster.
 var ErrRevocationUndone = errors.New("would undo a revocation or a change of key")
 
-// RevocationID identifies the set of keys that one roster has revoked or replaced.
+// RevocationID identifies the set of keys that one roster has revoked, or that it has replaced.
 type RevocationID uint32
 
 // RevocationLog lists the revocations that a roster includes. Its methods do not modify IDs.
@@ -82,8 +84,17 @@ func (log RevocationLog) Merge(held Header) RevocationLog {
 // AddRevocation returns log with the revocation of identities, which are in the order of their indexes.
 // Copies of the operator's state that revoke the same keys get the same ID.
 func (log RevocationLog) AddRevocation(identities []keys.IdentityPublic) RevocationLog {
+	return log.addChange(kindRevocation, identities)
+}
+
+// AddReplacement is AddRevocation for keys whose members stay, so its ID does not stand for their revocation.
+func (log RevocationLog) AddReplacement(identities []keys.IdentityPublic) RevocationLog {
+	return log.addChange(kindReplacement, identities)
+}
+
+func (log RevocationLog) addChange(kind byte, identities []keys.IdentityPublic) RevocationLog {
 	// A key that was readmitted after a theft gets another ID for its next revocation.
-	content := binary.BigEndian.AppendUint64(nil, log.ReplacedEnd)
+	content := binary.BigEndian.AppendUint64([]byte{kind}, log.ReplacedEnd)
 	for _, identity := range identities {
 		content = append(content, identity[:]...)
 	}

@@ -119,9 +119,8 @@ func (mapping Mapping) Maintain(ctx context.Context, logger *slog.Logger) {
 	var router mapper
 	add := addPorts
 	for loggedError := ""; ctx.Err() == nil; _ = wait.Sleep(ctx, renewalInterval) {
-		if router != nil && router.isDisconnected(ctx) {
-			removePorts(ctx, router, protocols) // Another service may have taken over the connection.
-		} else if router != nil && renewPorts(ctx, router) == nil {
+		// Another service may have taken over the connection. The mapping stays, because the status may be wrong.
+		if router != nil && !router.isDisconnected(ctx) && renewPorts(ctx, router) == nil {
 			continue
 		}
 		// A router that has restarted may serve UPnP at another URL.
