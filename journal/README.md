@@ -97,6 +97,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [The releases before checkpoints](earlier-releases.md)
 - [Replies, corrections and retractions](replies-and-amendments.md)
 - [Restoring the operator's backup](restoring-a-backup.md)
+- [The rosters' log of revocations](revocation-log.md)
 - [Roster updates](roster-updates.md)
 - [The search index](search-index.md)
 - [What a sender is told](submission-answers.md)

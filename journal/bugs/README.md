@@ -14,6 +14,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The backup that `rotate directory` asked for could not reach the network](advised-backup-cannot-connect.md)
 - [Eight colluding neighbors could fake the spread of a tip](all-neighbors-collude.md)
 - [The leak budget undercounted answers and amendments](amendments-go-uncharged.md)
+- [A tip's amendments could show its desk's tree rate](amendments-show-tree-rate.md)
 - [One neighbor could make a node strict without any message](announcements-cause-strict-mode.md)
 - [Any violation passed for an open bug](any-violation-passes-for-open-bug.md)
 - [`appoint` just after a restart of all relays voided the whole history](appointment-after-a-restart-voids-history.md)
@@ -84,7 +85,10 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [No checker looked at the colluders' own tips](colluders-tips-go-unchecked.md)
 - [The comparison gave up on tips in three cases](comparison-drops-tips.md)
 - [A desk that had every tip got a gap and lost its channels](complete-log-gets-gap-and-loses-channel.md)
+- [A correction overtook its deferred tip, and named the desk that had just returned](correction-overtakes-deferred-tip.md)
 - [A corrupt leader could omit tips for ever](corrupt-leader-evades-suspicion.md)
+- [Open: A corrupt leader can stop the chain until the next epoch](corrupt-leader-splits-logs.md)
+- [A corrupt monitor could prolong or mark a channel, and keeps its role](corrupt-monitor-prolongs-channels.md)
 - [Roster updates aligned all cover windows](cover-windows-synchronized.md)
 - [Accepted IDs outlasted their erasure](crash-after-acceptance-keeps-id.md)
 - [A crash lost the charge of a channel's last window](crash-loses-charges.md)
@@ -115,6 +119,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Stopping the service just after `rotate directory` cut the operator off](directory-rotation-interrupted.md)
 - [A directory that could not report was shown as `live`](directory-that-cannot-report-is-live.md)
 - [A restart just after an epoch without history held tips for up to an hour](discarded-history-prolongs-hold.md)
+- [A tip that awaited a stalled disk left as the stall ended](disk-stall-defers-nothing.md)
 - [A desk on a satellite link never sent a tip](distant-desk-never-sends.md)
 - [One slow relay made `appoint` skip the handover](distant-relay-defeats-handover.md)
 - [The documented way to mark a restored snapshot did nothing](documented-stamp-reset-is-ignored.md)
@@ -182,7 +187,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk dropped most of its first stock of tokens after an outage](first-stock-dropped-after-outage.md)
 - [Two tests that failed by chance](flaky-tests.md)
 - [In a flood, a node with one honest neighbor got tips 2 minutes late](flood-delays-tips-with-one-holder.md)
-- [Open: after a discarded history, a flood is not rationed, and keeps a desk with a download budget backlogged](flood-keeps-budget-desk-backlogged.md)
+- [After a discarded history, a flood was not rationed, and kept desks with a download budget backlogged](flood-keeps-budget-desk-backlogged.md)
 - [A flood kept a stored public tip pending](flood-keeps-public-tip-pending.md)
 - [A flood made the audits take honest relays for colluders](flood-raises-audit-level.md)
 - [The floor passed a tip as soon as it was replicated](floor-passes-tip-at-replication.md)
@@ -207,6 +212,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Framing keeps tips pending in a very small network](framing-keeps-tips-pending.md)
 - [A damaged free list made a successful command erase desks](free-list-destroys-records.md)
 - [A fresh, delivered tip was reported as failed](fresh-tip-fails-after-restart.md)
+- [A full Btrfs prevented the erasure of an accepted tip](full-btrfs-prevents-erasure.md)
 - [Tips that had waited for a full disk were removed before anyone could read them](full-disk-backlog-expires-unread.md)
 - [A full disk delayed an acceptance until the history had passed the tip](full-disk-delays-acceptance-past-history.md)
 - [On a nearly full disk, an accepted tip stayed in the outbox](full-disk-keeps-accepted-tip.md)
@@ -223,6 +229,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A hanging write of the outbox raised no warning](hanging-outbox-raises-no-warning.md)
 - [A desk whose disk hung was ready without a warning](hanging-sync-raises-no-warning.md)
 - [A minority accepted a tip while most disks hung](hanging-syncs-lose-accepted-tip.md)
+- [The fault tests cut only the TCP of a desk that does not relay](harness-passes-datagrams-of-desks.md)
 - [The inbox's hidden field kept a channel's name](hidden-field-keeps-channel-name.md)
 - [A thread that was hidden for a minute got no new parts](hidden-thread-gets-no-parts.md)
 - [`identify` dropped the new key of a recovered member](identify-cancels-rotation.md)
@@ -262,6 +269,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The empty form gave a sent tip back](inbox-undo-restores-sent-tip.md)
 - [Six visible inbox windows hung sending](inbox-windows-exhaust-connections.md)
 - [`catching_up` was false while the log was incomplete](incomplete-log-reported-as-complete.md)
+- [Open: The directories' index grows forever](index-grows-forever.md)
 - [The search index could lose one tip of a channel](index-loses-highest-posting.md)
 - [An interrupted transfer of the index started again](index-transfer-restarts.md)
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
@@ -313,6 +321,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a backup of a running desk was restored, a stored cursor repeated tips](live-backup-repeats-tips.md)
 - [A desk with 1.6 times the network's traffic never caught up](live-orphans-starve-catch-up.md)
 - [A failed lock made commands call an intact registry damaged](lock-error-reported-as-damage.md)
+- [Open: an outdated copy with 16 to 32 more revoking rosters can undo a revocation](long-fork-undoes-revocation.md)
 - [A round trip over 1 s was reported as a firewall](long-round-trip-reported-as-udp-blocked.md)
 - [A watermark with trailing bytes hid every later erasure](long-watermark-stays-damaged.md)
 - [A relay with a lost host's longer roster could not return with a new key](longer-lost-roster-blocks-new-key.md)
@@ -452,6 +461,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip was accepted although no relay had it](relays-confirm-removed-tip.md)
 - [Relays confirmed checkpoints that a power loss then erased](relays-confirm-unsynced-checkpoints.md)
 - [The release archives lacked their dependencies' licence notices](release-lacks-licence-notices.md)
+- [A sender took its own relisted tip for a fork](relisting-is-taken-for-a-fork.md)
 - [Retention removed the indexes that a damaged key file needed](removal-before-key-repair-duplicates-tips.md)
 - [Removing a pin wrote its amendment to the archive](removed-pin-stays-in-archive.md)
 - [A successor's last bursts were futile without its failed predecessor](removed-successor-gets-no-resend.md)
@@ -466,6 +476,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
 - [After a repeated `revoke` and a snapshot, `recover` revoked a desk that had returned](repeated-revoke-outlives-return.md)
 - [One member kept a tip from chosen relays](repeated-withdrawal-blocks-tip.md)
+- [`appoint` could take a directory's key from a host that was being replaced](replaced-host-gives-directory-key.md)
 - [Replays with their original tokens bypassed the rationing](replays-bypass-tokens.md)
 - [A hidden question made `forward` report missing tips](replies-cause-false-gap.md)
 - [`replies` hid a missing question that preceded its tip in the log](replies-hide-earlier-gaps.md)
@@ -500,6 +511,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A failed commit kept the disk full after retention had removed every entry](retention-leaves-disk-full.md)
 - [Retention undid a retraction](retention-undoes-retraction.md)
 - [A desk accepted a retired signing key as the join service](retired-key-serves-members.md)
+- [A deferred tip that had not left could not be cancelled](retract-publishes-unsent-tip.md)
 - [Six failed bursts named 13% of single tips](retried-single-tip-is-named.md)
 - [Retries went on until they named the sender](retries-name-sender.md)
 - [A tip with many retries got too short a deferral after an outage](retries-shorten-deferral.md)
@@ -570,6 +582,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [One member could make every node open a file for each of thousands of hours](signed-hours-exhaust-descriptors.md)
 - [The simulator said "kept" while senders forgot their tips](sim-ends-before-sender-restart.md)
 - [When two desks caught up together, the inbox buried the newest tip](site-outage-buries-newest-tip.md)
+- [A desk with a budget could deliver a channel's first tip after its later ones](skips-hide-open-gap.md)
 - [A backup to a hanging disk blocked `revoke`](slow-backup-blocks-revocation.md)
 - [A desk's slow clock made its retention delete new tips](slow-clock-removes-fetched-tips.md)
 - [A slow desk congested its own downlink](slow-downlink-collapses.md)
@@ -645,6 +658,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Two relays that returned together gave each other a gap](two-returning-relays-lose-channels.md)
 - [Two absences within the retention gave a false gap](two-short-absences-cause-gap.md)
 - [Open: cells fill thin uplinks, and stall the chain](unanalyzed-stalls.md)
+- [An unbound token could split the directories of two releases](unbound-token-splits-releases.md)
 - [After an outage longer than retention, a busy feed failed its new tips for minutes](unconfirmable-tips-block-feeds.md)
 - [An unconfirmed step of the wall clock activated a roster early](unconfirmed-step-activates-roster.md)
 - [An unconfirmed time made an acceptance early](unconfirmed-time-hastens-acceptance.md)
