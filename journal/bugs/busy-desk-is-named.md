@@ -13,7 +13,7 @@ rounds in which they dropped its cell. With the merging tree, `busiest_sender` f
 **Proof that no fix exists.** P4 lets colluders know the busy senders. Let one desk submit all tips of some period, as at night. A guess that ignores every observation
 is then right for all that are delivered, under any protocol. So P4 holds only if the network delivers none of them. In general it must refuse all but one of that desk's tips for every 19 of the others'.
 
-**Fix.** None. Windows for all single tips would slow the learning and more than double their latency. They would not
+**Fix.** None. Windows, which all single tips now have, slow the learning. They do not
 end it, because a desk sends nothing while it is down, and rare traces also sample the senders. Only refusing the tips
 of a busy desk would keep the 5%, and a lost tip is worse.
 

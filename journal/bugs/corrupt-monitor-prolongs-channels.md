@@ -27,4 +27,4 @@ Two thirds of the tips needed a retry and the p99 was 69 s, but the monitor was 
 A higher threshold would let colluders depose the operator's node by withholding their cover, and so give the corrupt directory a role that it cannot get today.
 Probes of the directories' own have that flaw too, because a relay knows which directory asks for its report.
 
-Only `scenarios/corrupt-directory.toml` shows the deferral, and it is too long for CI. A corrupt directory can also stop acceptance, and the remedy for both is `appoint`.
+`TestDroppersDelayNoTipUnderACorruptMonitor` is an expected failure for the delay. Only `scenarios/corrupt-directory.toml` shows the deferral, and it is too long for CI. A corrupt directory can also stop acceptance, and the remedy for both is `appoint`.

@@ -24,4 +24,4 @@ Colluders see both, because a desk that proves a majority contacts some of them.
 is right with probability (1 − e^−k)/k, where k = λ(T + 30 s). P4 needs a k of 20. The users set λ, so every T fails for some network. Other desks could
 imitate such a run only by falling silent for hours around it, which breaks P1 for their readers.
 
-`TestTimeOfAcceptanceFollowsFromTheRelease` shows the leak.
+The case `leave-on-accept` of `TestPositiveControls` shows the leak.

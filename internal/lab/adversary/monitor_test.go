@@ -1,0 +1,73 @@
+package adversary_test
+
+import (
+	"fmt"
+	"testing"
+
+	"treecast/internal/lab/adversary"
+	"treecast/internal/lab/sim"
+	"treecast/internal/testutil/knownbug"
+	"treecast/internal/testutil/scenariotest"
+)
+
+// checkLatencyAmongDroppers returns an error if the p99 exceeds 35 s under the tree of large networks. Tips start after a minute of drops.
+func checkLatencyAmongDroppers(t *testing.T, keys string) error {
+	const maxSeconds = 35
+	plan := scenariotest.ParsePlan(t, keys+`
+		peers = 60
+		cipher_suite = "fast"
+		large_network_rules = true
+		drain_limit_s = 900
+		allow_pending = true
+		network = {round_trip_ms = [30, 160]}
+		offline = {share = 0.1}
+		phase = [{duration_s = 60}, {duration_s = 10, burst_share = 0.6, burst_window_s = 10, payload_size = 8}]
+		[parameters]
+		fanout = [1, 1, 1, 1, 1, 1, 1, 1, 1, 3, 1]
+		merge_layer = 8
+		merge_window = 8
+		min_copy_count = 2
+		thinning_layer = 4
+		batch_size = 20
+		min_pool_size = 8
+		max_burst_size = 6
+		round_ms = 550
+		slot_ms = 200
+		branch_slot_ms = 60
+		guard_ms = 110`)
+	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: coalition.WrapCore})
+	if err != nil {
+		t.Fatal(err)
+	}
+	seconds := result.Report.SubmitTo99P99S
+	if seconds == nil {
+		t.Fatalf("expected a latency:\n%s", result.Report.FormatSummary())
+	}
+	if t.Logf("p99 %.0f s", *seconds); *seconds > maxSeconds {
+		return fmt.Errorf("the p99 is %.0f s; expected at most %d", *seconds, maxSeconds)
+	}
+	return nil
+}
+
+func TestDroppersDelayNoTipUnderAnHonestMonitor(t *testing.T) {
+	t.Parallel()
+	if err := checkLatencyAmongDroppers(t, `adversary = {share = 0.2, behavior = "drop"}`); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDroppersDelayNoTipUnderACorruptMonitor(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "corrupt-monitor-prolongs-channels",
+		checkLatencyAmongDroppers(t, `adversary = {share = 0.2, behavior = "drop", corrupt_directory = true}`))
+}
+
+func TestDroppersDelayNoTipWithoutAMonitor(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "droppers-delay-tips-without-a-monitor",
+		checkLatencyAmongDroppers(t, "no_directory = true\n"+`adversary = {share = 0.2, behavior = "drop"}`))
+}
