@@ -4,8 +4,12 @@ Found by an independent test of [the deferral](short-outage-names-sender.md), on
 
 **Cause.** Only a tip's successors waited with it. An amendment has its own tag, and one without its tip shows that its desk has had an outage. So does a revision without the one before.
 
-**Fix.** A correction or retraction waits while its author's tip or an earlier amendment is deferred or held. A restart forgets that link, and defers all of them.
+**Fix.** A correction or retraction waits while its author's tip or an earlier amendment is deferred or held.
 
-**Tests.** `TestAmendmentAwaitsTheDeferralOfItsTip` and `TestAmendmentNamesThePendingFramesOfItsAuthor`.
+A second independent test found two holes in that fix. A restart forgot the link, so an amendment overtook a tip whose passed hour gave it a longer deferral. The host now restores the link from the pending frames.
+And cancelling the tip released its amendments. That is now refused until they are cancelled.
+
+**Tests.** `TestAmendmentAwaitsTheDeferralOfItsTip`, `TestAmendmentAwaitsALongerDeferralOfItsTipAfterARestart`, `TestTipIsCancelledOnlyAfterItsUnsentAmendments` and `TestAmendmentNamesThePendingFramesOfItsAuthor`.
 
 **Cost.** After a crash, a retraction waits with its tip, by up to 7.2 hours among 1,000 members. The desk cannot cancel that tip, so both are published then.
+The retraction of a published tip also awaits a deferred correction. If it left first, its revision or the later correction would show that its desk had returned just before.

@@ -30,3 +30,5 @@ After a flood, a node stores up to 65,536 keys for good instead of 57 hours.
 - A successor of a tip that lies below the floor of a rebuilt index, or was missing at the import. Take a second run, in which the channel has had further tips below the floor, and a restored desk or a dishonest one signs that sequence again.
   The directories have the same state in both runs, and so have readers that have dropped those keys. Listing the tip in the first run thus reorders the channel in the second.
   Sending the predecessors again would need them on the sender's disk, and would deliver them twice.
+
+Expected failure, for the first case: `TestBroadcastWhoseCellsWereLostOutlastsALongAbsenceAndARebuiltIndex`.

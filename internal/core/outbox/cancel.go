@@ -24,6 +24,8 @@ func (outbox *Outbox) CancelBroadcast(id message.ID) error {
 		return !e.isFinal() && e.Receipt.Tag == cancelled.Receipt.Tag && e.Receipt.Sequence > cancelled.Receipt.Sequence
 	}):
 		return fmt.Errorf("%w: later broadcasts of its channel need it; cancel those first", ErrNotCancellable)
+	case slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.IsCancellable && slices.Contains(e.amendedIDs, id) }):
+		return fmt.Errorf("%w: its later corrections or retraction would then be sent without it; cancel those first", ErrNotCancellable)
 	case cancelled.phase == phaseWaiting:
 		if err := outbox.checkLostState(cancelled); err != nil {
 			return err

@@ -121,7 +121,7 @@ func (outbox *Outbox) isDeferred(e *entry) bool {
 // would be orphans, and would show the channel's resumption and the passed hour of e.
 func (outbox *Outbox) holdsSuccessors(e *entry) bool {
 	return e.awaitsPredecessor ||
-		!e.isFinal() && e.phase != phaseReturned && outbox.isAnonymous(e) && outbox.canSend(e) && (outbox.tickedAt < max(e.heldUntil, e.deferral.until) || outbox.needsRenewal(e))
+		!e.isFinal() && e.phase != phaseReturned && outbox.isAnonymous(e) && outbox.canSend(e) && (outbox.tickedAt < max(e.heldUntil, e.deferral.until) || outbox.needsRenewal(e) || e.isRenewalUnstored)
 }
 
 // isAnyHolding is holdsSuccessors for what a broadcast amends. An amendment that precedes its tip would show that its desk has just returned.

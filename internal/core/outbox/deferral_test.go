@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -206,5 +207,36 @@ func TestOrphanOfADeferredBroadcastHasNotSpread(t *testing.T) {
 	f.runUntil(f.round + 2*decisionRound)
 	if receipt, _ := f.GetReceipt(sent[1].ID()); receipt.HasSpread || !f.HasDeferred() {
 		t.Errorf("HasSpread is %t, and HasDeferred %t; expected false and true", receipt.HasSpread, f.HasDeferred())
+	}
+}
+
+// submitAmendedAndRestart returns a deferred broadcast with a passed hour, and its later amendment, after a further clean stop.
+func (f *fixture) submitAmendedAndRestart() (amended, amendment *message.Message) {
+	amended = f.submit("")
+	f.stored.IsFromCleanStop = true
+	outages["restart"](f, 2*roundsPerHour)
+	f.runUntil(f.round + 1)
+	amendment = f.submitMany(outbox.Submission{Payload: tip, IsLinked: true, AmendedIDs: []message.ID{amended.ID()}}, 1)[0]
+	f.stored.IsFromCleanStop, f.stored.AmendedIDs = true, map[message.ID][]message.ID{amendment.ID(): {amended.ID()}}
+	f.restart()
+	f.runUntil(f.round + 1)
+	return amended, amendment
+}
+
+func TestAmendmentAwaitsALongerDeferralOfItsTipAfterARestart(t *testing.T) {
+	f := newSizedRenewingFixture(t, 40_000)
+	if delays := f.measureDeferral(f.submitAmendedAndRestart()); delays[1] < delays[0] {
+		t.Errorf("the tip waited for %d s, and its amendment for %d s", delays[0], delays[1])
+	}
+}
+
+func TestTipIsCancelledOnlyAfterItsUnsentAmendments(t *testing.T) {
+	f := newRenewingFixture(t)
+	amended, amendment := f.submitAmendedAndRestart()
+	if err := f.CancelBroadcast(amended.ID()); !errors.Is(err, outbox.ErrNotCancellable) {
+		t.Fatalf("cancelling the tip first gave %v", err)
+	}
+	if err := errors.Join(f.CancelBroadcast(amendment.ID()), f.CancelBroadcast(amended.ID())); err != nil {
+		t.Error(err)
 	}
 }

@@ -75,7 +75,7 @@ type transmission struct {
 	isResumed bool
 	// awaitsPredecessor: Outbox.holdsSuccessors applies to an earlier broadcast of its channel, or to one of amendedIDs.
 	awaitsPredecessor bool
-	// amendedIDs is Submission.AmendedIDs. It is not stored, because a restart defers all of those broadcasts.
+	// amendedIDs is Submission.AmendedIDs.
 	amendedIDs []message.ID
 	// isRenewalUnstored: a restart would resume from an earlier version of Message.
 	isRenewalUnstored bool

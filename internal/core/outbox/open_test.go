@@ -1,9 +1,11 @@
 package outbox_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/knownbug"
 )
@@ -38,4 +40,19 @@ func TestBroadcastOfAnEarlierReleaseShowsNoPassedHour(t *testing.T) {
 		violation = fmt.Errorf("it leaves with hour %d", sent.Hour())
 	}
 	knownbug.ExpectFailure(t, "outage-shows-in-attempts", violation)
+}
+
+func TestBroadcastWhoseCellsWereLostOutlastsALongAbsenceAndARebuiltIndex(t *testing.T) {
+	f := newFixture(t)
+	lost := f.submit("")
+	f.runUntil(burstSize)
+	outages["restart"](f, 1000*roundsPerHour)
+	f.directory.header.FirstOpenHour = startHour + 990
+	f.rebuildIndex()
+	f.runWithCheckpoints(300)
+	var violation error
+	if receipt, _ := f.GetReceipt(lost.ID()); receipt.State == outbox.StateFailed {
+		violation = errors.New("it has failed, although no node has it")
+	}
+	knownbug.ExpectFailure(t, "gap-fails-undelivered-tip", violation)
 }

@@ -173,6 +173,8 @@ type Snapshot struct {
 	IsRestored bool
 	// IsFromCleanStop is set by the driver if no client has seen the accepted Records.
 	IsFromCleanStop bool
+	// AmendedIDs is set by the driver, and has Submission.AmendedIDs of the pending Records.
+	AmendedIDs map[message.ID][]message.ID
 	// Runs is set by the driver. It covers the last AcceptedReceiptLifetime of uptime, oldest first.
 	Runs []Run
 }

@@ -109,12 +109,18 @@ func (log *Log) HandleReceipt(receipt outbox.Receipt) {
 }
 
 // RestoreReservations takes the outbox at a start, so that no draft repeats the revision or marker of a pending frame.
-func (log *Log) RestoreReservations(records []outbox.Record) {
+// It returns outbox.Snapshot.AmendedIDs.
+func (log *Log) RestoreReservations(records []outbox.Record) map[message.ID][]message.ID {
+	amendedIDs := map[message.ID][]message.ID{}
 	for _, record := range records {
 		if f := log.getFrame(record.Message); f != nil {
+			if f.kind == frameCorrection || f.kind == frameRetraction {
+				amendedIDs[record.Message.ID()] = log.listPendingFrames(f.author)
+			}
 			log.mutex.Lock()
 			log.index.reserveFrame(f, record.Message.PublicKey(), record.Message.Sequence()).id = record.Message.ID()
 			log.mutex.Unlock()
 		}
 	}
+	return amendedIDs
 }

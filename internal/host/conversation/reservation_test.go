@@ -162,3 +162,13 @@ func TestAmendmentNamesThePendingFramesOfItsAuthor(t *testing.T) {
 		f.HandleReceipt(outbox.Receipt{ID: tip.ID(), State: outbox.StateAccepted})
 	}
 }
+
+func TestRestartRestoresWhatAPendingAmendmentAwaits(t *testing.T) {
+	f, secret := newFixture(t), drawSecret()
+	tip := f.submitRequest(Request{Kind: client.KindTip, Secret: &secret})
+	retraction := f.submitRequest(Request{Kind: client.KindRetraction, Secret: &secret})
+	f.reopenLog()
+	if amendedIDs := f.RestoreReservations([]outbox.Record{{Message: tip}, {Message: retraction}}); len(amendedIDs) != 1 || !slices.Equal(amendedIDs[retraction.ID()], []message.ID{tip.ID()}) {
+		t.Errorf("the result is %v; expected only the tip, for the retraction", amendedIDs)
+	}
+}

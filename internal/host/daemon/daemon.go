@@ -124,7 +124,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	if err != nil {
 		return err
 	}
-	daemon.conversationLog.RestoreReservations(nodeConfig.Outbox.Records)
+	nodeConfig.Outbox.AmendedIDs = daemon.conversationLog.RestoreReservations(nodeConfig.Outbox.Records)
 	nodeConfig.TokenScheme = &issuingScheme{Scheme: &rsatoken.Scheme{Transport: member.keys.Transport, Logger: daemon.logger}}
 	daemon.headerFile = &headerFile{path: config.KeyFile + headerFileSuffix, logger: daemon.logger}
 	nodeConfig.MixedHeaders = daemon.headerFile.readHeaders()
