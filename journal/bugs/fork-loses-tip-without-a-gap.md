@@ -19,7 +19,7 @@
 | Let the follower take a different `HistoryHash` at one position for a conflict too | Built. A node then waited for a later confirmation where the check of the ancestors had sufficed, and `TestPositionsOfAnAbandonedBranchAreUndone` failed |
 
 **Second fix.** At first, nodes took no conflict from a single directory of an earlier epoch, which can sign one alone. An independent test appointed that directory again after a fork, and the loss was silent.
-Such a conflict now counts, but causes at most two gaps, which end with that directory's term. A directory that signs two branches could really have lost any tip of its term. A thief of its old key can cause those gaps too.
+Such a conflict now counts, but causes at most two gaps, which end with that directory's term. A directory that has handed over to other keys is still refused: one corrupt directory suffices to forge its conflict, and a true one also needs a rollback of most relays.
 
 **Tests.** `TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap`, `TestPeerThatIsAwayDuringTheReportOfAForkGetsOneGap`, `TestOnlyTwoSignedHeadersOfDifferentBranchesCauseAGap`, and on real processes `TestTipOfAnAbandonedBranchIsListedAgainAndReported`, which needs `-long`.
 
@@ -28,6 +28,7 @@ Such a conflict now counts, but causes at most two gaps, which end with that dir
 **What no node can learn.** The loss itself cannot be prevented, because two quorums of four share only two directories. These cases also leave no gap:
 
 - Every machine that knew of the tip is rolled back. All disks then equal those of a run in which the network was only down, and the tip was never sent. A gap in one run is a gap after every outage.
+- The only directory has handed over to other keys before a holder returns.
 - The holder returns after two further appointments, once the floor has passed that epoch. Its keys are retired by then, or a former quorum could forge gaps for ever.
 - The holder returns below the floor, and no stall contradicts its head: 64 later stalls have displaced that one, or the prevailing branch was already higher, as two corrupt directories can arrange.
 

@@ -27,4 +27,4 @@ Every other node sees the same in both runs, and must record a gap in the first.
 
 **Cost.** Two more calls when a single directory is replaced. After two true reports of its loss, the second gap is longer than necessary.
 
-That directory's key can also [prove a fork](fork-loses-tip-without-a-gap.md) of its own term, even after a handover. That gives at most two more gaps, which end with the term.
+That directory's key can also [prove a fork](fork-loses-tip-without-a-gap.md) of its own term, unless it has handed over. That gives at most two more gaps, which end with the term.

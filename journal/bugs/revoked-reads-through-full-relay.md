@@ -9,13 +9,16 @@ A relay that restarted before the write had succeeded still served that desk unt
 
 **Invariant.** A node passes on no tip that it can have received under a newer roster than its own.
 
-**Fix.** A neighbor offers its newer roster before any tip. From then until the download ends, the node offers, pushes and serves no tips, if that roster is in force. For the tips from before a start,
+**Fix.** A neighbor offers its newer roster before any tip. From then until the download ends, the node offers, pushes and serves no tips, if that roster is in force and its list of revocations differs or is absent. For the tips from before a start,
 the progress holds the highest serial that has been in force. The node waits for that roster, or until a quorum of its outbound neighbors has no newer one than its own.
 
 **Rejected.** Serving nobody after a start until a quorum has named its rosters: after a power failure, a minority of the relays could then not give absent desks their history.
+
+**A bug of this fix.** At first, any missing roster stopped a node's tips. In the random schedule 91500192, 12 of 32 nodes lacked one for up to 55 s, and with uplinks of 3 Mbit/s the backlog then delayed answers by minutes, with 4 of 4 seeds.
+Most rosters only rotate keys, so the rule now needs a possible revocation (`TestNodeServesMessagesWhileItLacksARosterThatRevokesNobody`). The simulator's updates now carry their empty list, as the operator's do. With a revocation, that delay remains possible.
 
 **Limit.** The progress is stored at the roster's activation. If that write fails too while the log's appends succeed, a restarted relay serves those appended tips until its first link to a node with the roster.
 
 **Tests.** `TestRosterIsAppliedWhileItCannotBeStored`, `TestNodeServesNoMessageWhileItLacksTheRosterInForce` and `TestRestartedNodeServesNoMessageBeforeItHasItsEarlierRoster`.
 
-**Cost.** 8 bytes of the manifest. A relay with an outdated roster counts as one that withholds, which includes one that warns `upgrade_required`.
+**Cost.** 8 bytes of the manifest. A relay that lacks a revocation counts as one that withholds, which includes one that warns `upgrade_required`.

@@ -76,7 +76,7 @@ func (gossip *Gossip) checkRoster(now clock.Instant) {
 		gossip.earlierSerial = 0
 	}
 	wasOutdated := gossip.isRosterOutdated
-	gossip.isRosterOutdated = gossip.Rosters.GetNewest().Serial < gossip.earlierSerial || gossip.Rosters.IsOutdated(now.Network)
+	gossip.isRosterOutdated = gossip.Rosters.GetNewest().Serial < gossip.earlierSerial || gossip.Rosters.LacksRevocation(now.Network)
 	if wasOutdated && !gossip.isRosterOutdated {
 		gossip.markActive(now.Local)
 	}

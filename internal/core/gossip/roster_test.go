@@ -195,3 +195,18 @@ func TestOutdatedRosterWithAHigherSerialGetsNoMessagesAndBecomesStale(t *testing
 		t.Errorf("peer 0 has %d messages, and its refusal is %v", target.log.End(), target.Rosters.GetRefusal())
 	}
 }
+
+func TestNodeServesMessagesWhileItLacksARosterThatRevokesNobody(t *testing.T) {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	next := rostertest.SignUpdate(t, other.Operator, other.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.Revocations.IsPresent = true
+		return members
+	})
+	n.now.Network = max(n.now.Network, next.GetActivation())
+	n.run(2 * redialDelay)
+	n.setRosterOffers(n.peers[0], next.Certificate())
+	released := n.signChain(1)
+	n.release(n.peers[0], released...)
+	n.run(time.Second)
+	n.assertLogs(n.peers, released...)
+}

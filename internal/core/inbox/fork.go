@@ -60,6 +60,7 @@ func (inbox *Inbox) recordSkip(previous *chain.Checkpoint) {
 func (inbox *Inbox) recordResumption(previous *chain.Header, head *chain.Checkpoint) {
 	if kept := &inbox.forks.Resumptions; head.Time.Sub(previous.Time).Seconds() > follower.EffectDelay.Seconds()*float64(head.Height-previous.Height+1) {
 		*kept = append((*kept)[max(len(*kept)+1-maxResumptionCount, 0):], head.GetSignedHeader())
+		inbox.persistence.isSaveUrgent = true
 	}
 }
 
@@ -138,11 +139,16 @@ func (inbox *Inbox) sweepForks() {
 	}
 }
 
+// mayBeBehind reports whether reportedAt lies in the future of a time that is not proven, which would cut its gap short.
+func (inbox *Inbox) mayBeBehind(reportedAt clock.Network) bool {
+	return !inbox.isTimeProven && reportedAt > max(inbox.now.Network, inbox.Chain.Head().Time)
+}
+
 // recordConflict appends the gap of Forks.Loss. The headers do not show where the branches part, so the first gap has no start.
 // A replaced single directory can sign any number of conflicts alone, so its second gap ends with its term, and is the last.
 func (inbox *Inbox) recordConflict() {
 	forks, head := &inbox.forks, &inbox.forks.Loss.Abandoned
-	if head.Time <= forks.RecordedUntil || inbox.now.Local < inbox.nextGapAt {
+	if head.Time <= forks.RecordedUntil || inbox.now.Local < inbox.nextGapAt || inbox.mayBeBehind(head.Time) {
 		return
 	}
 	from, until := forks.RecordedUntil, min(head.Time, max(inbox.now.Network, inbox.Chain.Head().Time))

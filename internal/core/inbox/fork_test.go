@@ -69,3 +69,35 @@ func TestConflictWithAFutureDateEndsNowAndHidesNoneOfALaterEpoch(t *testing.T) {
 		t.Errorf("the first gap is %+v; expected it to end by %d", gap, d.now.Network)
 	}
 }
+
+func TestSingleDirectoryThatHasHandedOverCannotForgeAConflict(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		network := newTestNetwork(t)
+		d := newDeskOf(t, network)
+		first, second, directories := *d.signer, *d.signer, d.signer.Epoch.GetTerm().Directories
+		if isReplaced {
+			directories = chaintest.NewTerm(network.Operator, nil, 1).Epoch.GetTerm().Directories
+		}
+		epoch, err := chain.SignHandover(network.Operator, 0, d.signer.Epoch, chain.Header{}, chain.IndexInherited, directories)
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.HandleEpoch(d.now, epoch)
+		d.HandleConflict(&chain.Conflict{Abandoned: first.List(d.now.Network).GetSignedHeader(), Rival: second.List(d.now.Network + 1).GetSignedHeader()})
+		if d.run(time.Second); (d.log.End() == 0) != isReplaced {
+			t.Errorf("the log has %d gaps, and isReplaced is %t", d.log.End(), isReplaced)
+		}
+	}
+}
+
+func TestGapOfAConflictAwaitsATimeThatCoversIt(t *testing.T) {
+	d := newDesk(t)
+	first, second, signedAt := *d.signer, *d.signer, d.now.Network.Add(time.Minute)
+	d.HandleConflict(&chain.Conflict{Abandoned: first.List(signedAt).GetSignedHeader(), Rival: second.List(signedAt + 1).GetSignedHeader()})
+	d.Tick(d.now, false)
+	d.now.Network = signedAt
+	d.run(time.Second)
+	if gap, _ := d.log.ReadGap(0); gap.Until != signedAt {
+		t.Errorf("the gap is %+v; expected it to end at %d", gap, signedAt)
+	}
+}

@@ -175,7 +175,7 @@ func (inbox *Inbox) rememberVoidBranch(branch chain.Branch, validEnd chain.Posit
 func (inbox *Inbox) recordLoss() {
 	void, epoch := &inbox.void, inbox.Chain.Epoch()
 	own, loss := &void.Own.Head, &void.Loss.Head
-	if loss.ReplicatedTime <= void.RecordedUntil || inbox.now.Local < inbox.nextGapAt {
+	if loss.ReplicatedTime <= void.RecordedUntil || inbox.now.Local < inbox.nextGapAt || inbox.mayBeBehind(loss.ReplicatedTime) {
 		return
 	}
 	from, isOwnBranch := max(void.RecordedUntil, epoch.FindFork(void.Loss.Epoch).Time), own.Epoch == loss.Epoch

@@ -1,6 +1,10 @@
 package chain
 
-import "treecast/internal/format/keys"
+import (
+	"slices"
+
+	"treecast/internal/format/keys"
+)
 
 // Conflict is two headers of one epoch that no chain has both of. It proves that the directories have signed two branches.
 type Conflict struct {
@@ -34,9 +38,12 @@ func canPrecede(earlier, later *Checkpoint) bool {
 }
 
 // VerifyConflict reports whether the directories of the epoch or of an earlier one have signed both headers, and these contradict
-// each other. Their keys retire as in SignEpoch.
+// each other. Their keys retire as in SignEpoch, and that of a single directory with its handover, unless it is the present one.
 func (epoch *Epoch) VerifyConflict(network keys.NetworkID, conflict *Conflict) bool {
 	abandoned, rival := conflict.Abandoned.ToCheckpoint(), conflict.Rival.ToCheckpoint()
+	if terms := epoch.ListTermsFrom(abandoned.Epoch); len(terms) > 1 && terms[1].Start.isHandover() && !slices.Equal(terms[0].Directories, epoch.GetTerm().Directories) {
+		return false
+	}
 	return epoch.FindTerm(abandoned.Epoch).ID > 0 && abandoned.Contradicts(rival) &&
 		epoch.verifyQuorum(network, abandoned) == nil && epoch.verifyQuorum(network, rival) == nil
 }

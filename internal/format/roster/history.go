@@ -14,6 +14,8 @@ type History struct {
 	// missing is the first to take effect among the newer rosters that are known
 	// to exist and are not held, or nil.
 	missing *Certificate
+	// missingRevocation is the first of those that may revoke a key, or nil.
+	missingRevocation *Certificate
 	// isMissingUnused: the neighbors lack the missing roster too.
 	isMissingUnused bool
 	// refusal wraps ErrMemberChanged, and applies to refused, the roster of refusedSerial.
@@ -83,6 +85,9 @@ func (history *History) RecordCertificate(next *Certificate) bool {
 	if history.missing == nil || next.GetActivation() < history.missing.GetActivation() {
 		history.missing = next
 	}
+	if known := history.missingRevocation; next.Revocations.mayExtend(history.GetNewest().Revocations) && (known == nil || next.GetActivation() < known.GetActivation()) {
+		history.missingRevocation = next
+	}
 	history.isMissingUnused = false
 	return next.upgradeError == nil && next.Serial > history.refusedSerial && !history.mustWait(next)
 }
@@ -111,6 +116,9 @@ func (history *History) Add(next *Roster) error {
 	history.pending = next
 	if history.missing.Serial <= next.Serial {
 		history.missing = nil
+	}
+	if history.missingRevocation != nil && history.missingRevocation.Serial <= next.Serial {
+		history.missingRevocation = nil
 	}
 	if history.refusedSerial <= next.Serial {
 		history.refusal, history.refused = nil, nil
@@ -156,12 +164,16 @@ func (history *History) SetKeyRefusal(serial uint64) { history.keyRefusalSerial 
 
 // IsStale reports whether the rest of the network uses another roster at now.
 func (history *History) IsStale(now clock.Network) bool {
-	return now < history.current.GetActivation() || history.IsOutdated(now)
+	return now < history.current.GetActivation() || history.isOutdated(history.missing, now)
 }
 
-// IsOutdated reports whether a newer roster that this member lacks, or that of SetConflicting, has taken effect at now.
-func (history *History) IsOutdated(now clock.Network) bool {
-	return history.missing != nil && !history.isMissingUnused && now >= history.missing.GetActivation() ||
+// LacksRevocation reports whether a roster has taken effect at now that may revoke a key which this member still admits.
+func (history *History) LacksRevocation(now clock.Network) bool {
+	return history.isOutdated(history.missingRevocation, now)
+}
+
+func (history *History) isOutdated(missing *Certificate, now clock.Network) bool {
+	return missing != nil && !history.isMissingUnused && now >= missing.GetActivation() ||
 		history.conflicting != nil && now >= history.conflicting.GetActivation()
 }
 

@@ -46,6 +46,11 @@ func (log RevocationLog) Covers(held Header) bool {
 	return !log.IsPresent || held.Serial < log.ReplacedEnd || len(log.listMissing(held.Revocations)) == 0
 }
 
+// mayExtend reports whether a roster with log may revoke a key that one with held admits.
+func (log RevocationLog) mayExtend(held RevocationLog) bool {
+	return !log.IsPresent || log.Count != held.Count || log.ReplacedEnd != held.ReplacedEnd || !slices.Equal(log.IDs, held.IDs)
+}
+
 // listMissing returns the IDs of other that log lacks, and cannot have evicted.
 func (log RevocationLog) listMissing(other RevocationLog) (missing []RevocationID) {
 	for index, id := range other.IDs {

@@ -229,13 +229,9 @@ func (checker *Checker) isGapOfLoss(claim floorClaim) bool {
 	})
 }
 
-// isGapOfFork reports whether claim is a time gap that ends at a checkpoint which another one of its epoch had
-// contradicted by then. The checker must have found a permitted fork in that epoch too.
+// isGapOfFork reports whether claim is a time gap that ends at a checkpoint at or after a permitted fork.
 func (checker *Checker) isGapOfFork(claim floorClaim) bool {
 	return claim.floor == 0 && slices.ContainsFunc(checker.chain.checkpoints, func(abandoned signedCheckpoint) bool {
-		isInEpoch := func(fork signedCheckpoint) bool { return fork.Epoch == abandoned.Epoch }
-		return abandoned.Time == claim.floorTime && slices.ContainsFunc(checker.chain.forks, isInEpoch) && slices.ContainsFunc(checker.chain.checkpoints, func(rival signedCheckpoint) bool {
-			return rival.at <= claim.at && rival.Contradicts(abandoned.Checkpoint)
-		})
+		return abandoned.Time == claim.floorTime && checker.chain.isAmbiguous(abandoned)
 	})
 }

@@ -66,6 +66,7 @@ func (catalog *rosterCatalog) signRoster(plan *scenario.Plan, activationRound ui
 	if catalog.newest != nil {
 		header.Serial = catalog.newest.Serial + 1
 		header.Seed = deriveSeed(plan, "schedule", 0, int32(header.Serial))
+		header.Revocations.IsPresent = true // As the operator signs an update that revokes nobody.
 	}
 	signed, err := roster.Sign(deriveOperatorKey(plan), header, catalog.members)
 	if err != nil {
