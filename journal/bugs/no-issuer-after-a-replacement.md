@@ -20,6 +20,6 @@ If every holder of the key is down, no member can issue, and the wait for the ne
 | A shorter activation delay | No. Colluders can delay a node's download of a roster by minutes |
 | The monitor issues under the pending roster's key | Not built. Every node would have to verify two keys, and to have that roster early |
 
-**Tests.** `TestTokensAreIssuedAfterAReplacementWithoutTheOperator` and `TestSubstituteIssuerIsAPresentHolderOfTheKey`.
+**Tests.** `TestTokensAreIssuedAfterAReplacementWithoutTheOperator` and `TestSubstituteIssuerIsAPresentHolderOfTheKey`. 33302850 is kept as the long schedule `no-issuer-in-a-large-network`.
 
 **Cost.** A replaced directory can be the issuer until the next roster. If it is corrupt, it can deny tokens, which is no worse than having no issuer. It could sign tokens for itself before too.

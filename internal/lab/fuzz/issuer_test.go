@@ -4,10 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestTokensAreIssuedAfterAReplacementWithoutTheOperator(t *testing.T) {
 	t.Parallel()
+	const maxLatency = 5 * time.Minute
 	document, err := os.ReadFile(filepath.Join("testdata", "no-issuer-after-a-replacement.toml"))
 	if err != nil {
 		t.Fatal(err)
@@ -16,7 +18,7 @@ func TestTokensAreIssuedAfterAReplacementWithoutTheOperator(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Violations) > 0 || report.Accepted == 0 || report.Accepted < report.Submitted {
-		t.Errorf("expected no violation, and the acceptance of every submission:\n%s", report.FormatSummary())
+	if len(report.Violations) > 0 || report.Accepted == 0 || report.Accepted < report.Submitted || *report.SubmitToAcceptMaxS > maxLatency.Seconds() {
+		t.Errorf("expected no violation, and the acceptance of every submission within %v:\n%s", maxLatency, report.FormatSummary())
 	}
 }
