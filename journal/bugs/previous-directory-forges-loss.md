@@ -17,7 +17,7 @@ Without a handover, three rules bound the harm:
 - A single directory's second gap reaches up to a checkpoint of the present epoch that most relays have confirmed. No true report is later, so a node records no third.
 - A report that is dated in the future awaits its date or such a checkpoint. Ignoring it would hide a real loss after a step back of network time, and ending its gap at the node's own time left a true gap too short, as a review found.
 
-With or without a handover, the key can also report [a fork](fork-loses-tip-without-a-gap.md) within its own epoch, for two more gaps.
+Without a handover, the key can also report [a fork](fork-loses-tip-without-a-gap.md) within its own epoch, for two more gaps.
 
 **Why the first gap must remain.** Take two runs under the default fault bound of 35%. In the first, the directory is honest and cut off from the operator. The faulty relays and just over 15% of honest ones confirm
 a tip to it, and the faulty ones then keep silent. The tip is accepted, and the epoch voids it. In the second, the directory is corrupt and signs the same header, and those 15% are colluders who behave as in the first.
