@@ -18,6 +18,13 @@ A second comparison gave each benchmark 8 cores, beside a simulation. Other tena
 | 25a6ab51 | 102, 127 and 156 µs | 0.78 to 1.00% | 21 MiB |
 | bbb42787, with all fixes up to it | 118, 138 and 160 µs | 1.00 to 1.27% | 22 to 23 MiB |
 
+A third compared the later fixes with the earlier ones, with one benchmark at a time on all 32 cores. The idle runs took 20 s.
+
+| Commit | CPU per delivery at 200 tips/s | Share of a core when idle | Largest PSS at 200 tips/s |
+|---|---|---|---|
+| fcd22ce9 | 152, 155 and 179 µs | 1.14 to 1.25% | 23 MiB |
+| c646826f | 145, 151 and 152 µs | 1.23 to 1.25% | 23 MiB |
+
 ## Latency
 
 `treecast-lab sim scenarios/peak.toml --peers 1000`, with the scenario's seed. The simulation is deterministic, so each row is one result. Nothing was lost or late.
@@ -26,3 +33,5 @@ A second comparison gave each benchmark 8 cores, beside a simulation. Other tena
 |---|---|---|
 | 25a6ab51 | 3.75 and 15.4 s | 6.2 and 18.1 s |
 | bbb42787 | 3.75 and 14.8 s | 6.9 and 17.8 s |
+
+[Windows for every anonymous tip](bugs/fake-load-links-single-tips.md) then doubled the median. [The results](../docs/results.md#delivery) have those runs.
