@@ -115,6 +115,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Five random schedules that failed at the second release](open-schedules.md)
 - [Random fault schedules](random-fault-schedules.md)
 - [Faults on real machines](real-machine-faults.md)
+- [Review of the limits of anonymity](review-of-the-anonymity-limits.md)
 - [Review of loosened checks](review-of-loosened-checks.md)
 - [Recovering tips that strict mode refused](review-of-refusals.md)
 - [Reviews of the tests that the correctness fixes changed](review-of-the-correctness-fixes.md)

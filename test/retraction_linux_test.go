@@ -1,6 +1,8 @@
 package test
 
 import (
+	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,7 +33,10 @@ func TestSecretFileGuardsItsTip(t *testing.T) {
 	// With another secret, the desk is one that has never had the retraction.
 	content, err := os.ReadFile(tipFile)
 	checkNoError(t, err)
-	checkNoError(t, os.WriteFile(tipFile, []byte(string(client.NewSecret())+"\n"+string(content[strings.LastIndex(string(content), "linked_count"):])), 0o600))
+	formatChecksum := func(secret string) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(secret))) }
+	original, other := strings.Fields(string(content))[0], string(client.NewSecret())
+	counts := strings.ReplaceAll(string(content[strings.LastIndex(string(content), "linked_count"):]), formatChecksum(original), formatChecksum(other))
+	checkNoError(t, os.WriteFile(tipFile, []byte(other+"\n"+counts), 0o600))
 	for _, command := range []string{"correct", "retract"} {
 		checkCommandRefusal(ctx, t, desk, "tip_retracted", command, "--secret-file", tipFile, "A reason.")
 	}

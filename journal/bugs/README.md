@@ -125,6 +125,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The documented way to mark a restored snapshot did nothing](documented-stamp-reset-is-ignored.md)
 - [A gap took its append time from a doubtful network time](doubtful-time-dates-gap.md)
 - [An interrupted `join` of the second release could not be repeated after the upgrade](draft-lost-in-upgrade.md)
+- [Open: tips take minutes if colluders drop while no directory monitors](droppers-delay-tips-without-a-monitor.md)
 - [Restoring an earlier `api_token` revived its named tokens](earlier-api-token-revives-tokens.md)
 - [After network time had stepped back, delivered tips were reported as failed](earlier-gap-fails-tips-after-step.md)
 - [The upgrade test failed on a busy host](earlier-release-measures-upload-once.md)
