@@ -7,7 +7,9 @@
 **Fix.** [The archive](retention-undoes-retraction.md) keeps an unwritten chunk in memory. The store writes it right after the removal has freed space, repeats that every second, and warns `storage_failed` meanwhile.
 
 **Second fix.** If another program took the freed space first, and the node stopped before any was free again, the amendment was still lost. Retention now removes nothing until the chunks are written,
-for which its reserve holds a sixteenth of the log's size more, up to 512 KiB. It does not wait for the file of the budgets, because a secret's holder has that count too.
+for which its reserve holds the size of the last chunk and a sixteenth of the log's more, up to 512 KiB. It does not wait for the file of the budgets, because a secret's holder has that count too.
+
+An independent test lost a retraction again while the reserve omitted that chunk, at desks whose own small log had filled the disk. The chunks now also get the freed space before any commit (`TestReserveOfASmallLogHoldsTheLastChunk`).
 
 **Rejected.** Waiting without a reserve would keep a disk full that the log itself has filled. A reserve for any flood of amendments would need up to 20 MiB.
 

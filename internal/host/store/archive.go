@@ -59,12 +59,15 @@ type archive struct {
 	isArchiving bool
 	// hidden has the results of archiver that hiddenPositions lacks, in ascending order.
 	hidden []inbox.Position
+	// chunkSize is the size of the last chunk at the start, or of a larger one that was written since.
+	chunkSize int64
 	// changes has the content of the files that are not written yet, and nil for those that are not removed yet.
 	changes map[string]*[]byte
 }
 
 // SetArchiver must precede the first SetRetention.
 func (store *Store) SetArchiver(archiver Archiver) {
+	store.loadChunkSize()
 	store.log.archive.mutex.Lock()
 	defer store.log.archive.mutex.Unlock()
 	store.log.archive.archiver = archiver
@@ -186,6 +189,9 @@ func (log *diskLog) writeArchiveFiles(isSelected func(name string, data *[]byte)
 				return fmt.Errorf("write the archive of amendments: %w", err)
 			}
 			archive.mutex.Lock()
+			if isChunkWrite(name, changes[name]) {
+				archive.chunkSize = max(archive.chunkSize, int64(len(*changes[name])))
+			}
 			if archive.changes[name] == changes[name] {
 				delete(archive.changes, name)
 			}
@@ -226,6 +232,16 @@ func (store *Store) ListChunks() (numbers []ChunkNumber, err error) {
 	}
 	slices.Sort(numbers)
 	return slices.Compact(numbers), nil
+}
+
+// loadChunkSize ignores a failure, which only makes the reserve smaller.
+func (store *Store) loadChunkSize() {
+	if numbers, _ := store.ListChunks(); len(numbers) > 0 {
+		size, _ := getFileSize(store.log.options.files, store.log.getArchivePath(numbers[len(numbers)-1].formatName()))
+		store.log.archive.mutex.Lock()
+		defer store.log.archive.mutex.Unlock()
+		store.log.archive.chunkSize = max(store.log.archive.chunkSize, size)
+	}
 }
 
 // ReadChunk returns the entries whose message contains substring. It returns none for a missing chunk, and an error for a damaged one.

@@ -133,3 +133,25 @@ func TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds(t *testing.T
 		})
 	}
 }
+
+func TestReserveOfASmallLogHoldsTheLastChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, chunk := quotaFileSystem{newMemoryFileSystem(), 2 << 20}, slices.Repeat([]Entry{{Message: newMessage(0, 1, 4096)}}, 60)
+		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
+		store.WriteChunk(0, chunk[1:])
+		requireNoError(t, store.Close())
+		store = openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
+		store.SetArchiver(func(context.Context, inbox.Position, inbox.Position) ([]inbox.Position, error) {
+			store.WriteChunk(0, chunk)
+			return nil, nil
+		})
+		appendMessages(store.Log(), 10, 4096)
+		advanceTime(time.Minute)
+		requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
+		allowRetention(store.Log(), clock.Network(1_000_000*time.Hour))
+		advanceTime(time.Minute)
+		start := store.Log().Start()
+		requireNoError(t, store.Close())
+		requireEqual(t, "Start", start, 10)
+	})
+}

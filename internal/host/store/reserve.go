@@ -16,7 +16,7 @@ const (
 	reserveStepSize = 64 << 10
 	// keyFileOverhead covers the header, a partial block, the fence pointers and the parity.
 	keyFileOverhead = 4 * keyBlockSize
-	// The archive gets one part in retentionGranularity of the log's size, up to its last chunk and the start of another.
+	// The archive gets room for a copy of its last chunk, and for one part in retentionGranularity of the log.
 	maxArchiveReserveSize = 512 << 10
 )
 
@@ -28,6 +28,7 @@ func (log *diskLog) maintainWithReserve() error {
 		defer log.reserveMutex.Unlock()
 		log.reserveSize, log.isUsingReserve = 0, true
 		err = errors.Join(removeIfExists(log.files, log.getPath(reserveName)), log.maintain())
+		_ = log.writeArchiveFiles(isChunkWrite) // Commits would take the freed space first. runMaintenance reports a failure.
 		log.isUsingReserve = false
 	}
 	if err == nil {
@@ -61,7 +62,10 @@ func (log *diskLog) getRequiredReserveSize(archiveSize int64) int64 {
 	return int64(size/reserveStepSize+2) * reserveStepSize
 }
 
-func (log *diskLog) getArchiveReserveSize() (size int64) {
+func (log *diskLog) getArchiveReserveSize() int64 {
+	log.archive.mutex.Lock()
+	size := log.archive.chunkSize
+	log.archive.mutex.Unlock()
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	for _, listed := range log.root.segments {
