@@ -4,9 +4,10 @@ Found by an independent test of [the deferral](short-outage-names-sender.md), on
 
 **Cause.** After a clean stop, a cancellation was refused until the tip's first decision, and for good after a gap. `retract` took every refusal for final.
 
-**Fix.** A tip without a burst can be cancelled once the node is ready and has searched the checkpoints that it can get. Until then the answer is busy. `cancel` and `retract` repeat the request for 15 s, and `retract` then sends nothing.
+**Fix.** A tip without a burst can be cancelled once the node is ready and has searched the checkpoints that it can get. Until then the answer is busy. `cancel` and `retract` repeat the request for 15 s, and `retract` then sends nothing. Nor does it if the cancellation is not stored yet.
 
 **Test.** `TestUnsentBroadcastIsCancellableOnceItsRestartedNodeHasSearchedTheChain`.
 
 **What remains.** A snapshot of the whole machine that is restored without [the manual step](machine-snapshot-reuses-sequence.md) can cancel a tip that its later state has sent, if a gap hides that.
 A retraction through the API or the web inbox cancels nothing. The inbox has a button for that.
+By reading, `retract` cancels no tip that has had a correction, even a cancelled one. `cancel` does.

@@ -59,9 +59,10 @@ func (outbox *Outbox) deferAfterOutage(now clock.Instant, isAvailable bool) {
 
 // recordStall follows a write during which others could see the log's synced height stop, before
 // Conditions.IsDiskFailing says so. The broadcasts that have awaited a write would leave as that ends.
+// A deferral usually ends with a renewal, so deferring that again would never end on a disk that is always slow.
 func (outbox *Outbox) recordStall() {
 	for _, waiting := range outbox.entries {
-		waiting.isResumed = waiting.isResumed || waiting.isStoring() || waiting.isRenewalUnstored
+		waiting.isResumed = waiting.isResumed || waiting.isStoring() || waiting.isRenewalUnstored && waiting.deferral == deferral{}
 	}
 }
 

@@ -240,3 +240,19 @@ func TestTipIsCancelledOnlyAfterItsUnsentAmendments(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestDiskWhoseWritesAllStallDefersABroadcastOnlyOnce(t *testing.T) {
+	f := newRenewingFixture(t)
+	waiting := f.submit("")
+	outages["restart"](f, 8*roundsPerHour)
+	for end := f.round + maxDeferralRounds; f.round < end; f.round++ {
+		if f.Tick(f.getTime()); f.round%5 == 0 {
+			f.HandleWritten(f.getTime().Local, true)
+			f.TakeWrite(f.getTime().Local)
+		}
+		if f.TakeAttempt(f.buildOffer()).Message != nil {
+			return
+		}
+	}
+	t.Errorf("the broadcast %s has not left within the longest deferral", waiting.ID())
+}

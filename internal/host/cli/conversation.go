@@ -91,8 +91,8 @@ func (command *retractCommand) Run() error {
 			file.recordRetraction()
 			command.printReceipt(client.Submission{}, receipt)
 			return nil
-		} else if client.GetErrorCode(err) == client.CodeBusy {
-			return err
+		} else if code := client.GetErrorCode(err); code == client.CodeBusy || code == client.CodeUnavailable {
+			return err // The tip may yet be cancelled, and a retraction would then publish its reason without it.
 		}
 	}
 	return command.broadcastAsAuthor(&command.BroadcastFlags, command.Text, client.Submission{Kind: client.KindRetraction})
