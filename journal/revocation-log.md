@@ -30,6 +30,16 @@ An independent test of the first version found these holes on real processes, be
 | The key of the operator's node was exempt, on the wrong guess that members would never get a roster with its old one | It counts like any other | `TestOutdatedRegistryRestoresNoDirectoryKey` |
 | All upgraded nodes refused the rosters of a standby with the previous release, so its revocations had no effect | This release always writes the list, and a roster without one is not checked. So a host of the previous release is as unsafe as before | `TestStandbyOfAnEarlierReleaseCanPublish` |
 
+A second independent test found more:
+
+| Hole | Fix | Test |
+|---|---|---|
+| The previous release drops the list from the registry, so after its upgrade a standby could sign nothing | The service merges its newest roster's list | `TestUpgradedStandbyCoversTheRostersBeforeIt` |
+| If that standby had signed, a desk that was away refused all later rosters, and the merge for it shut out another desk | The new list exempts the serials before that roster, which replaces them unchecked anyway | The same |
+| A merge admitted the holder of a revoked invitation once the real desk had joined | The record keeps that a desk was revoked | `TestMergeAdmitsNoHolderOfARevokedInvitationAfterTheDeskHasJoined` |
+| A merge dropped the revocation of a desk that had a new key at this copy | That desk becomes `unconfirmed` | `TestMergeShutsOutADeskThatOnlyThisCopyHasGivenANewKey` |
+| A second revocation of a readmitted key had the ID of the first | A repeated ID is hashed again | The same |
+
 **Limit.** The list has 32 IDs, and an older one counts as included. So [a copy that has signed 16 to 32 more revoking rosters](bugs/long-fork-undoes-revocation.md) than the network is accepted. While it is cut off, each of those `revoke`
 commands fails, unless the operator has confirmed that no network runs.
 

@@ -72,6 +72,8 @@ type Desk struct {
 	IsNewlyRevoked bool `json:"newly_revoked,omitempty"`
 	// IsRecovered: the desk got Index from a roster that the registry did not sign.
 	IsRecovered bool `json:"recovered,omitempty"`
+	// WasRevoked: Revoke has named the desk, which may have returned since.
+	WasRevoked bool `json:"was_revoked,omitempty"`
 	// IsFromFork: the desk joined only at another copy of the registry, and may be one that this copy has revoked.
 	IsFromFork bool `json:"from_fork,omitempty"`
 	// IsUnconfirmed: Recover has left the desk revoked, and the operator has yet to decide on it. A
@@ -265,7 +267,7 @@ func (operator *Operator) Revoke(names []string) error {
 			}
 			revoked, revokesRelay = append(revoked, desk), revokesRelay || desk.IsRelay()
 			registry.recordCancellation(!desk.IsRevoked || desk.canBeAdmitted(time.Now()))
-			desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = true, true, false
+			desk.IsRevoked, desk.WasRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = true, true, true, false
 			desk.cancelInvitations()
 			if err := registry.putDesk(desk); err != nil {
 				return err

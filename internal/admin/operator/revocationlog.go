@@ -15,8 +15,15 @@ import (
 // recordRevocations adds the keys that members lacks and newest, which may be nil, lists. It
 // also adds those that newest revokes if an earlier release has signed that.
 func (network *Network) recordRevocations(newest *roster.Roster, members []roster.Member) {
+	if newest == nil {
+		return
+	}
+	// An earlier release drops the log from the registry. Members would accept its roster unchecked, so they accept its successors too.
+	if network.Revocations = network.Revocations.Merge(newest.Header); !newest.Revocations.IsPresent {
+		network.Revocations.ReplacedEnd = max(network.Revocations.ReplacedEnd, newest.Serial)
+	}
 	var earlier, revoked, replaced []keys.IdentityPublic
-	for index := roster.Index(0); newest != nil && newest.Contains(index); index++ {
+	for index := roster.Index(0); newest.Contains(index); index++ {
 		switch listed := newest.Member(index); {
 		case listed.IsRevoked && !newest.Revocations.IsPresent:
 			earlier = append(earlier, listed.Keys.Identity)
@@ -99,7 +106,9 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 		case desk.Index >= firstAdded:
 			err = errors.Join(err, registry.adoptEntry(desk, member))
 		case desk.IsRevoked:
-			if !member.IsRevoked {
+			if member.IsRevoked && member.Keys.Identity == desk.Entry.Keys.Identity {
+				desk.IsUnconfirmed = false
+			} else if !member.IsRevoked {
 				recovery.RevokedNames = append(recovery.RevokedNames, desk.Name)
 			}
 		case member.Keys.Identity == desk.Entry.Keys.Identity:
@@ -107,8 +116,9 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 				desk.cancelInvitations()
 				recovery.ForkRevokedNames = append(recovery.ForkRevokedNames, desk.Name)
 			}
-		case !desk.hasRetiredKey(member.Keys.Identity) && desk.SerialBeforeEntry <= forked.Serial:
-			// The other copy has replaced the desk's key, or given its index to another desk.
+		case !desk.hasRetiredKey(member.Keys.Identity) && desk.SerialBeforeEntry <= forked.Serial,
+			desk.hasRetiredKey(member.Keys.Identity) && member.IsRevoked && !desk.WasRevoked:
+			// The other copy has replaced the desk's key, given its index to another desk, or revoked its earlier key.
 			desk.IsRevoked, desk.IsUnconfirmed = true, true
 			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
 		}
@@ -124,7 +134,9 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 // suspendForkedMembers shuts out the unnamed members from firstAdded on as unconfirmed, if the registry
 // has revoked a desk that forked may list among them with another key. It takes all desks.
 func (registry *registry) suspendForkedMembers(forked *roster.Roster, firstAdded roster.Index, desks []*Desk, recovery *Recovery) (err error) {
-	if !slices.ContainsFunc(desks, func(desk *Desk) bool { return desk.IsRevoked && !desk.IsUnconfirmed && !desk.isKnownTo(forked) }) {
+	if !slices.ContainsFunc(desks, func(desk *Desk) bool {
+		return (desk.WasRevoked || desk.IsRevoked && !desk.IsUnconfirmed) && !desk.isKnownTo(forked)
+	}) {
 		return nil
 	}
 	for _, desk := range listUnnamedMembers(desks) {

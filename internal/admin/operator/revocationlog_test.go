@@ -208,3 +208,66 @@ func TestUndoOfAForkKeepsNoneOfItsRevocations(t *testing.T) {
 		t.Error("the undo has kept the thief's revocation")
 	}
 }
+
+func TestUpgradedStandbyCoversTheRostersBeforeIt(t *testing.T) {
+	for name, hasSigned := range map[string]bool{"started": false, "signed": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.joinAndCheckIn(f.rotate("0"))
+			held := f.publishRoster()
+			checkNoError(t, f.update(func(registry *registry) error {
+				registry.NeedsRoster = true
+				if !hasSigned {
+					registry.Revocations = roster.RevocationLog{} // The previous release drops the field at each write.
+				}
+				return nil
+			}))
+			if hasSigned {
+				f.publishWithoutLog()
+			}
+			checkNoError(t, held.CheckUpdate(f.publishChange().Certificate()))
+		})
+	}
+}
+
+func TestMergeShutsOutADeskThatOnlyThisCopyHasGivenANewKey(t *testing.T) {
+	f := newFixture(t)
+	f.admit("spare")
+	f.publishRoster()
+	standby := f.restoreBackup()
+	_, err := standby.Recover(false)
+	checkNoError(t, errors.Join(err, f.Revoke([]string{"0"})))
+	f.publishRoster()
+	standby.joinAndCheckIn(standby.rotate("0"))
+	standby.publishRoster()
+	if names := standby.recoverFrom(f).UnconfirmedNames; !slices.Equal(names, []string{"0"}) {
+		t.Fatalf("UnconfirmedNames is %q; expected 0", names)
+	}
+	standby.publishRoster()
+
+	// Its revocation after a readmission needs another ID.
+	_, err = standby.Readmit(nil)
+	checkNoError(t, err)
+	standby.publishRoster()
+	outdated := standby.restoreBackup()
+	_, err = outdated.Recover(false)
+	checkNoError(t, errors.Join(err, standby.Revoke([]string{"0"})))
+	checkError(t, standby.publishRoster().CheckUpdate(outdated.publishRoster().Certificate()), "would undo a revocation")
+}
+
+func TestMergeAdmitsNoHolderOfARevokedInvitationAfterTheDeskHasJoined(t *testing.T) {
+	f := newFixture(t)
+	stolen := f.newRequest(f.invite("Herald", time.Hour))
+	standby := f.restoreBackup()
+	f.admit("North")
+	f.joinAndCheckIn(stolen)
+	f.publishRoster()
+	_, err := standby.Recover(false)
+	checkNoError(t, errors.Join(err, standby.Revoke([]string{"Herald"})))
+	standby.publishRoster()
+	standby.joinAndCheckIn(standby.rotate("Herald"))
+	standby.publishRoster()
+	if standby.recoverFrom(f); standby.publishRoster().IsActive(6) {
+		t.Error("the merge has admitted the holder of the revoked invitation")
+	}
+}

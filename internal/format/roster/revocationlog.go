@@ -33,7 +33,8 @@ type RevocationID uint32
 type RevocationLog struct {
 	// IsPresent is false in the rosters of earlier releases, whose revocations cannot be checked.
 	IsPresent bool `json:"present,omitempty"`
-	// ReplacedEnd is above the serials of the signing keys that the operator has declared stolen. Their revocations are not binding.
+	// ReplacedEnd is above the serials of the signing keys that the operator has declared stolen, and
+	// at least that of the last roster without a log. The revocations of lower serials are not binding.
 	ReplacedEnd uint64 `json:"replaced_end,omitempty"`
 	// Count is the number of IDs that were appended, modulo 2^32.
 	Count uint32 `json:"count,omitempty"`
@@ -98,16 +99,19 @@ func (log RevocationLog) AddReplacement(identities []keys.IdentityPublic) Revoca
 }
 
 func (log RevocationLog) addChange(kind byte, identities []keys.IdentityPublic) RevocationLog {
-	// A key that was readmitted after a theft gets another ID for its next revocation.
+	if len(identities) == 0 {
+		return log
+	}
 	content := binary.BigEndian.AppendUint64([]byte{kind}, log.ReplacedEnd)
 	for _, identity := range identities {
 		content = append(content, identity[:]...)
 	}
-	digest := sha256.Sum256(content)
-	if id := RevocationID(binary.BigEndian.Uint32(digest[:])); len(identities) > 0 && !slices.Contains(log.IDs, id) {
-		return log.appendID(id)
+	// A key that was readmitted gets another ID for its next revocation.
+	for digest := sha256.Sum256(content); ; digest = sha256.Sum256(digest[:]) {
+		if id := RevocationID(binary.BigEndian.Uint32(digest[:])); !slices.Contains(log.IDs, id) {
+			return log.appendID(id)
+		}
 	}
-	return log
 }
 
 func (log RevocationLog) appendID(id RevocationID) RevocationLog {
