@@ -32,7 +32,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 - Three repaired relays were still excluded after 60 s, in one run.
 - By reading, merging a roster with a lower serial takes none of its `set` values but a longer history, and does not name its member at an index that both copies have assigned.
-  A desk that is revoked before any roster lists it is not in the list of revocations, so members would take another copy's roster that admits it.
 - A merge can leave desks needlessly `unconfirmed`: all that the fork added, after any cancelled invitation; one at a contested index; and, if the previous release has rewritten its record, one with a new key.
   A recovery forgets the tree rates that its roster omits.
 - By reading, `recover` cannot see a `set` that equals the default of the present size. The other values may then fail the check of anonymity, so that rosters omit one, with the warning `parameters_ignored`.

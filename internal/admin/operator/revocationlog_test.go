@@ -271,3 +271,18 @@ func TestMergeAdmitsNoHolderOfARevokedInvitationAfterTheDeskHasJoined(t *testing
 		t.Error("the merge has admitted the holder of the revoked invitation")
 	}
 }
+
+func TestForkAdmitsNoDeskWhoseInvitationWasRevoked(t *testing.T) {
+	f := newFixture(t)
+	request := f.newRequest(f.invite("expelled", time.Hour))
+	standby := f.restoreBackup()
+	_, err := standby.Recover(false)
+	checkNoError(t, errors.Join(err, standby.Revoke([]string{"expelled"}), f.ConfirmNoNetwork()))
+	revoking := standby.publishRoster()
+	f.joinAndCheckIn(request)
+	checkNoError(t, f.update(func(registry *registry) error {
+		registry.Serial = revoking.Serial // Three false confirmations reach it.
+		return nil
+	}))
+	knownbug.ExpectFailure(t, "fork-admits-revoked-invitation", describeUndoneRevocation(revoking, f.publishRoster()))
+}
