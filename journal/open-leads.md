@@ -73,3 +73,19 @@ From reading, unless a run is named:
 No independent test has run the fix of new-channel-charged-for-earlier-outage, or those after 7c4aec3 other than that of removed-tip-is-accepted.
 
 Link delay; spare links among over 80 nodes; a new token key during a flood; XFS and Btrfs; the systemd units; Safari; and the web inbox among 1,000 members.
+
+## From the independent tests after fcd22ce9
+
+From reading, unless a run is named:
+
+- The archive never shrinks. It took half of a disk of 2 to 4 MB in one run, whose desks had not caught up 75 s after the load. Its reserve is 0 from a start until retention first succeeds.
+- `recordConflict` cuts a gap at the node's own time, but records it as complete. If all nodes crash just after a fork's resumption, a holder below the floor may find no rival.
+- An undeletable obsolete file keeps `inbox/history` unsaved. A manifest that is truncated to anything but its half is refused.
+- After a crash, no tip can be cancelled. `retract` publishes an unsent tip whose only correction was cancelled.
+- A sender that restarts while `--discard-history` lists a long history again may end its channels.
+- Near `fault_bound`, false losses of the majority defer a desk's pending tips. So may a restart of all nodes without a quorum.
+- The decoy files of the outbox give a standard deviation of only 9 inode numbers a minute.
+- An invitation that was cancelled before a backup made a merge suspend all of the fork's new members, in one run. `readmit --all` can restore a desk's replaced key, or undo a second merge's revocation.
+- A recovery forgets the tree rates that a roster has omitted.
+- Random schedule 78104 has busy answers without load at 0.2 s, also at fcd22ce9.
+- `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.

@@ -43,6 +43,23 @@ The directories' tests are as strict as before. Three of the others were not, by
 - The sample of `TestKeysChangeOnlyWithKeyVersion` did not exercise the new folding, and now does.
 - The replacement of `TestOwnerIsErasedWithItsReceipt` does not check the owner's erasure. The owner is now a field of the receipt, so the outbox's tests of erasure cover it.
 
+## The deferral, the windows, the forks and the log of revocations
+
+Five further reviews read the tests that changed after fcd22ce9, and those of the web inbox. Most are as strict as before, or stricter. These were not:
+
+| Change | State |
+|---|---|
+| A pending tip was excused after any fault in a large network | Repaired: its simulated sender must announce the deferral |
+| A gap was excused by the product's own test for a fork | Repaired: the checker uses the forks that it has found itself |
+| A directory that had handed over could forge two gaps | Repaired in the product |
+| The test of the monitor's pace used only unlimited tips, and the first schedule of the missing issuer was gone | Both are restored |
+| A run awaits no deferral of over 10 minutes, and submits no successor after its deadline | Kept. Schedules with the rules of 50,000 desks await theirs |
+| The open schedule of framing became a test of the monitor's exclusions | Kept, because one seed in 140 showed the bug. Nothing shows its pending tips |
+| `withheld-tip-164` and `NoTipIsAccepted` need `-long` | Kept. CI runs the first among 10 peers |
+| The simulated operator takes the index's hash from one relay, where the command needs two | Not repaired |
+| `failBackWithEqualSerial` sends a tip first, which avoids a needless gap in a network that has sent nothing | Not repaired |
+| The test of inode numbers checks their variance, not their absence; rosters guarantee 48 tree rates, not 160 | They follow the product |
+
 ## Not reviewed yet
 
-The changed tests of the web inbox, and the checkers' own unit tests.
+The checkers' own unit tests, the changed tests of the roster's download, the gateway and the router, and `TestSecretFileGuardsItsTip`, whose other secret now has its own checksum.

@@ -2,8 +2,11 @@ package diagnosis
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,5 +76,30 @@ func TestCopiesOfOneMemoryDetectEachOther(t *testing.T) {
 		if !original.isOtherRunning() || !clone.isOtherRunning() {
 			t.Errorf("the original detects a copy: %t; the clone: %t", original.isOtherRunning(), clone.isOtherRunning())
 		}
+	})
+}
+
+func TestCauseAppliesOnlyToTheRosterThatWasChecked(t *testing.T) {
+	network := rostertest.NewNetwork(t, 100, nil)
+	synctest.Test(t, func(t *testing.T) {
+		var probeCount atomic.Uint64
+		getState := func() (*roster.Roster, node.Status) {
+			status := node.Status{RosterSerial: 1}
+			status.Counters[counter.ProbeSent] = probeCount.Add(100)
+			return network.Roster, status
+		}
+		diagnoser, err := New(Config{Key: network.Keys[0].Transport, Network: &colludingRelays{}, GetState: getState, Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var group sync.WaitGroup
+		group.Go(func() { diagnoser.Run(ctx) })
+		time.Sleep(time.Minute / 2)
+		if checked, next := diagnoser.ListWarnings(node.Status{RosterSerial: 1}), diagnoser.ListWarnings(node.Status{RosterSerial: 2}); len(checked) != 1 || len(next) != 0 {
+			t.Errorf("the warnings are %v under the checked roster, and %v under the next; expected one and none", checked, next)
+		}
+		group.Wait()
 	})
 }

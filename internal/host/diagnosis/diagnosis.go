@@ -73,7 +73,7 @@ type Diagnoser struct {
 	Config
 	copies *copyDetector
 	// cause is nil if the latest check found none.
-	cause atomic.Pointer[node.Warning]
+	cause atomic.Pointer[rosterCause]
 	// closedPort is nil unless other members cannot reach this relay.
 	closedPort atomic.Pointer[node.Warning]
 	// areLargeDatagramsLost: cells cannot leave, although the node may be ready.
@@ -81,6 +81,12 @@ type Diagnoser struct {
 	// wasKeyRefused is the result of IsKeyRefused at keyCheckedAt.
 	wasKeyRefused bool
 	keyCheckedAt  time.Time
+}
+
+// rosterCause applies only to the roster whose relays were checked, because the next may have others.
+type rosterCause struct {
+	node.Warning
+	rosterSerial uint64
 }
 
 // New returns a Diagnoser that has not checked yet.
@@ -107,7 +113,11 @@ func (diagnoser *Diagnoser) Run(ctx context.Context) {
 		members, status := diagnoser.GetState()
 		if status.MayBeCutOff() || time.Since(checkedAt) >= workingInterval {
 			checkedAt = time.Now()
-			diagnoser.cause.Store(diagnoser.diagnose(ctx, members, status))
+			var found *rosterCause
+			if cause := diagnoser.diagnose(ctx, members, status); cause != nil {
+				found = &rosterCause{*cause, status.RosterSerial}
+			}
+			diagnoser.cause.Store(found)
 			diagnoser.areLargeDatagramsLost.Store(diagnoser.probeDatagramSize(ctx, members))
 		} else {
 			diagnoser.cause.Store(nil)
@@ -128,8 +138,8 @@ func (diagnoser *Diagnoser) ListWarnings(status node.Status) []node.Warning {
 	if diagnoser.copies.isOtherRunning() {
 		return []node.Warning{warningDuplicate}
 	}
-	if cause := diagnoser.cause.Load(); cause != nil && status.MayBeCutOff() {
-		return []node.Warning{*cause}
+	if cause := diagnoser.cause.Load(); cause != nil && cause.rosterSerial == status.RosterSerial && status.MayBeCutOff() {
+		return []node.Warning{cause.Warning}
 	}
 	if diagnoser.areLargeDatagramsLost.Load() {
 		return []node.Warning{warningMTU}
