@@ -81,3 +81,18 @@ func TestReadinessDoesNotShowThatTheNodeHasChannels(t *testing.T) {
 		t.Error("the service is not ready while its node only checks its channels")
 	}
 }
+
+func TestEarlierDiagnosisDoesNotTurnABriefLossIntoAnOutage(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		service := f.createServer()
+		service.health.recordStatus(client.Status{Warnings: []client.Warning{{Code: client.WarningNetworkUnreachable}}})
+		isCutOffAtFirst := service.describeHealth().IsCutOff
+		service.monitor.recordStatus(newLinkedStatus(true, 1))
+		service.monitor.recordStatus(newLinkedStatus(false, 1))
+		isCutOffAtOnce := service.describeHealth().IsCutOff
+		time.Sleep(outageTimeout + time.Second)
+		if isCutOffLater := service.describeHealth().IsCutOff; !isCutOffAtFirst || isCutOffAtOnce || !isCutOffLater {
+			t.Errorf("IsCutOff is %t before the contact, %t at its loss and %t later", isCutOffAtFirst, isCutOffAtOnce, isCutOffLater)
+		}
+	})
+}

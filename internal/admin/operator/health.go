@@ -209,7 +209,8 @@ func (server *server) describeHealth() Health {
 	health.Warnings = slices.DeleteFunc(append([]client.Warning{}, health.Warnings...), func(warning client.Warning) bool { return slices.Contains(omittedWarningCodes, warning.Code) })
 	_, hasOutage := health.findWarning(outageWarningCodes...)
 	// After "recover --no-network", the next roster is what restores the majority.
-	health.IsCutOff = !state.isAlone && (contact.isCutOff() || hasOutage && !contact.isInNetwork)
+	// A diagnosis outlasts its outage, so after the first contact only contactDeadline counts.
+	health.IsCutOff = !state.isAlone && (contact.isCutOff() || hasOutage && !contact.hasReachedNetwork)
 	warn := func(code, message string) {
 		health.Warnings = append(health.Warnings, client.Warning{Code: code, Message: message})
 	}
