@@ -20,7 +20,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 ## Relays and anonymity
 
-- `forced-retries` among 1,000 peers has little margin: 3.4% and 2.9%, against 2.0% and 2.4% on earlier code and seeds. The cause was not traced.
 - Parents that fill their edge limit shorten the replay history, by reading. That matters only after most relays' time has stepped back by hours.
 - A node that serves only the waiting API does not open its outbox, and so erases nothing, by reading.
 - `plan` still models single tips as bursts of trees, so its choice of the default shape has not been checked for windows.

@@ -39,7 +39,9 @@ func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
 			}
 			var windows [][]int
 			for content := f.offerWindow(); content.Message != nil; content = f.offerWindow() {
-				f.receiveForeignTips(tipsPerRound)
+				if f.receiveForeignTips(tipsPerRound); !content.IsMerged {
+					t.Errorf("restart %t: a tip has a tree outside a window", isRestart)
+				}
 				indexes := []int{slices.Index(sent, content.Message)}
 				for _, sharer := range content.Successors {
 					indexes = append(indexes, slices.Index(sent, sharer))
