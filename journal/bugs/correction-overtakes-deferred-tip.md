@@ -13,3 +13,4 @@ And cancelling the tip released its amendments. That is now refused until they a
 
 **Cost.** After a crash, a retraction waits with its tip, by up to 7.2 hours among 1,000 members. The desk cannot cancel that tip, so both are published then.
 The retraction of a published tip also awaits a deferred correction. If it left first, its revision or the later correction would show that its desk had returned just before.
+An independent test showed that wait at 4 of 4 desks. It is a regression of this fix, and is kept. No test covers it.

@@ -14,6 +14,8 @@ That hour ends the renewal span, within which readers have the key. If a success
 
 Keeping every channel gap at the readers for the renewal span was rejected. Each returning desk would await a sync before each such gap, and the table of 4,096 can overflow.
 
-**Test.** `TestRebuiltIndexGetsNoRenewalThatReadersCouldDeliverTwiceOrOutOfOrder`.
+The random fault schedule 92000411 then showed such a version failing 0.2 s before its listing. It now gets no further burst, and fails only 2 minutes after its last one.
+
+**Tests.** `TestRebuiltIndexGetsNoRenewalThatReadersCouldDeliverTwiceOrOutOfOrder` and the schedule `renewal-in-flight-meets-a-loss`.
 
 **Cost.** Those tips [fail as unconfirmed](gap-fails-undelivered-tip.md), even if they never reached anybody. The sender cannot tell those runs apart.
