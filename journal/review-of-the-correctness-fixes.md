@@ -62,4 +62,4 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 
 ## Not reviewed yet
 
-The checkers' own unit tests, the changed tests of the roster's download, the gateway and the router, and `TestSecretFileGuardsItsTip`, whose other secret now has its own checksum.
+The checkers' own unit tests, the rule that a floor counts only from a tip's listing on, the changed tests of the roster's download, the gateway and the router, and `TestSecretFileGuardsItsTip`, whose other secret now has its own checksum.

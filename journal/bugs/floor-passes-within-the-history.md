@@ -15,3 +15,6 @@ A first version discounted every long interval. Relays would then have kept tips
 **Tests.** `TestForwardStepOfNetworkTimeDoesNotCountTowardsTheHistory`, and the schedule `floor-passes-within-the-history`.
 
 **Cost.** Relays keep the history for as much longer as the step was. A corrupt directory can do that for an outage too. `history_mib` still bounds the size.
+
+**A false report.** The checker blamed the floor in the random schedules 44000102 and 92000509. There, an epoch had discarded the history and reused positions that an earlier floor had passed.
+It now counts only the floors since a tip's listing. The test is `TestFloorPassesNoPositionThatIsListedOnlyLater`.

@@ -228,3 +228,16 @@ func TestPendingBroadcastIsExcusedOnlyIfItsSenderAnnouncesADeferral(t *testing.T
 		}
 	}
 }
+
+func TestFloorPassesNoPositionThatIsListedOnlyLater(t *testing.T) {
+	for listedAt, expectedCount := range map[time.Duration]int{5 * second: 1, 20 * second: 0} {
+		f, report := newFixture(t), Report{}
+		f.RecordEpoch(0, &chain.Epoch{})
+		passing := &chain.Checkpoint{Header: chain.Header{Epoch: 1, Floor: 4}}
+		f.chain.checkpoints = []signedCheckpoint{{passing, 10 * second}}
+		f.checkFloor(&report, []placement{{isListed: true, position: 2, listedAt: listedAt, replicatedAt: listedAt + second, replicatedBy: passing}})
+		if len(report.Violations) != expectedCount {
+			t.Errorf("a listing at %s has the violations %q; expected %d", listedAt, report.Violations, expectedCount)
+		}
+	}
+}

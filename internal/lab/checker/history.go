@@ -84,7 +84,8 @@ func (checker *Checker) checkFloor(report *Report, placements []placement) {
 			continue
 		}
 		index := slices.IndexFunc(risen, func(signed signedCheckpoint) bool {
-			return signed.Floor > placed.position && checker.chain.epochs[signed.Epoch-1].Base.Floor <= placed.position
+			// An epoch that discards the history can reuse positions that an earlier floor had passed.
+			return signed.at >= placed.listedAt && signed.Floor > placed.position && checker.chain.epochs[signed.Epoch-1].Base.Floor <= placed.position
 		})
 		if index >= 0 && risen[index].at < min(placed.replicatedAt+history-floorTolerance, sizeLimits[number]) {
 			found.add(1, "broadcast %d, replicated at %.1f s and passed at %.1f s", number, placed.replicatedAt.Seconds(), risen[index].at.Seconds())
