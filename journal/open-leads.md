@@ -67,12 +67,6 @@ From reading, unless a run is named:
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
 - One run returned `listed` for a fresh tip under load, with four of eight nodes damaged.
 
-## Not run
-
-No independent test has run the fix of new-channel-charged-for-earlier-outage, or those after 7c4aec3 other than that of removed-tip-is-accepted.
-
-Link delay; spare links among over 80 nodes; a new token key during a flood; XFS and Btrfs; the systemd units; Safari; and the web inbox among 1,000 members.
-
 ## From the independent tests after fcd22ce9
 
 From reading, unless a run is named:
@@ -88,3 +82,8 @@ From reading, unless a run is named:
 - A recovery forgets the tree rates that a roster has omitted.
 - Random schedule 78104 has busy answers without load at 0.2 s, also at fcd22ce9.
 - `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
+
+## Not run
+
+Spare links among over 80 nodes; a new token key during a flood; the systemd units; Safari; the web inbox among 1,000 members; a completely full pool; and hours that close by themselves.
+No independent test has run the fixes after db93a6b2, or those of the monitor, port mapping and the relays' record of cells.

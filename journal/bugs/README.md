@@ -201,6 +201,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
 - [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
 - [A node that missed heights missed a fork](fork-across-missing-heights.md)
+- [Open: an outdated copy can admit a desk whose invitation was revoked](fork-admits-revoked-invitation.md)
 - [A fork within one epoch lost a tip without a gap](fork-loses-tip-without-a-gap.md)
 - [The first epoch's directory could go on signing bitmaps alone](former-single-directory-signs-alone.md)
 - [The documented skip did not pass a `reset` gap](forward-cannot-skip-reset.md)
@@ -553,7 +554,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A search missed the correction that a pin showed](search-misses-correction-of-pin.md)
 - [Search missed words in another letter case or normal form](search-misses-letter-case.md)
 - [Search refused the tag that `tail` prints](search-refuses-printed-tag.md)
-- [A webhook with two desks could miss a retraction](second-desk-hides-early-retraction.md)
+- [Open: a webhook with two desks can miss a retraction](second-desk-hides-early-retraction.md)
 - [An epoch inherited an index that had no hash](second-epoch-inherits-no-index.md)
 - [A second `recover` undid the operator's own roster](second-recover-undoes-own-roster.md)
 - [One `send` broadcast twice after an outage of its connection](send-duplicates-after-outage.md)

@@ -1,13 +1,13 @@
-# A webhook with two desks could miss a retraction
+# Open: a webhook with two desks can miss a retraction
 
 **Found.** By an independent test of the clients, from reading.
 
-**Cause.** With a query, `forward` dropped an amendment that preceded its tip, and relied on that tip's field `amendment`. A webhook that had the tip from another desk discarded the post by its idempotency key.
+**Cause.** With a query, `forward` drops an amendment that precedes its tip, and relies on that tip's field `amendment`. A webhook that has the tip from another desk, which then fails, discards the post by its idempotency key.
 
-**Fix.** Before the first tip of an author, the command fetches an earlier amendment and posts it under its own ID.
+**Failed attempt.** 29d53b1c fetched the earlier amendment and posted it just before its tip. That broke the promised order with one desk: a fault campaign had 5 such posts among 2,468 accepted tips. It is undone.
 
-**Rejected.** A key that includes the amendment would make a second story of a tip that is repeated after a crash.
+**Rejected.** A key that includes the amendment would make a second story of a repeated tip.
 
-**Test.** `TestRetractionThatPrecedesItsMatchingTipIsPosted`.
+**Left to try.** Most such amendments come from a catch-up. The command could wait at one until the log is complete, which delays the newer tips.
 
-**Cost.** One lookup for each matching tip that is already amended.
+Expected failure: `TestRetractionThatPrecedesItsMatchingTipIsPosted`.

@@ -8,10 +8,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"treecast/client"
-	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
 )
 
@@ -56,11 +54,6 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		if entry.IsUnmatched && !authors.mayContainKey(entry.AuthorKey) {
 			return file.storeCursor(nextCursor)
 		}
-		if !authors.mayContainKey(entry.AuthorKey) {
-			if err := forwarder.postEarlierAmendment(ctx, entry, forwarder.Logger.With("cursor", nextCursor)); err != nil {
-				return err
-			}
-		}
 		if err := authors.addKey(entry.AuthorKey); err != nil {
 			return err
 		}
@@ -96,31 +89,6 @@ func (forwarder Forwarder) waitForEndCursor(ctx context.Context) (string, error)
 		}
 		if err := wait.Sleep(ctx, minRetryDelay); err != nil {
 			return "", err
-		}
-	}
-}
-
-// postEarlierAmendment posts the amendment of tip if that has passed unmatched, before the tip was known. The tip's own post
-// is not enough, because a webhook that has had the tip from another desk discards it by its idempotency key.
-func (forwarder Forwarder) postEarlierAmendment(ctx context.Context, tip client.Entry, logger *slog.Logger) error {
-	if filter := forwarder.Filter; tip.Kind != "" || tip.Amendment == nil || tip.Amendment.ID == "" || filter.Match == "" && filter.Watch == "" {
-		return nil
-	}
-	for {
-		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		amendment, err := forwarder.Node.GetMessage(attemptCtx, tip.Amendment.ID)
-		cancel()
-		switch code := client.GetErrorCode(err); {
-		case err == nil && store.CompareCursors(amendment.Cursor, tip.Cursor) < 0:
-			return forwarder.Webhook.postUntilAccepted(ctx, amendment, logger)
-		case err == nil, code == client.CodeNotFound:
-			return nil
-		case code == client.CodeUnauthorized:
-			return err
-		}
-		logger.Warn("the amendment of a tip cannot be read", "error", err)
-		if err := wait.Sleep(ctx, time.Second); err != nil {
-			return err
 		}
 	}
 }
