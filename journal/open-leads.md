@@ -61,7 +61,6 @@ From reading, unless a run is named:
 - After a long outage of the directories, a desk that has just returned on 10 Mbit/s cannot download the backlog within 30 s of its acceptance.
 - Successors that were stored just before the buffer filled never showed `has_spread` in one run, so they may cost further trees.
 - After an outage of 60 hours, an expired tip stayed pooled for 55 s before it was accepted, in one simulation.
-- A repeated post has the same `Idempotency-Key` but can have another body, and `forward --match ''` posts every tip.
 - Plain `inbox` has one file per address, so a tab of a read-only token gets the latest command's rights at a reload.
 - At round trips of 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.

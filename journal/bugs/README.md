@@ -138,6 +138,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - ["Edit again" left a confirmed tip in the draft](edit-again-keeps-confirmed-tip.md)
 - [An empty head of an abandoned branch blocked the other branch's checkpoints](empty-head-blocks-checkpoints.md)
 - [An empty `--idempotency-key` turned idempotency off](empty-key-duplicates-send.md)
+- [`forward --match ''` posted every tip](empty-match-forwards-everything.md)
 - [One neighbor's endless listing kept a desk that had lost its log from becoming ready](endless-listing-blocks-desk.md)
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
 - [An epoch started after heights that had no quorum](epoch-after-an-unsigned-height.md)
@@ -336,7 +337,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a lost response, the next correction could repeat a revision](lost-response-repeats-revision.md)
 - [A snapshot without a valid roster undid a revocation](lost-roster-confirms-snapshot.md)
 - [A roster that nobody could supply stopped every desk that had heard of it](lost-roster-stalls-desks.md)
-- [`forward --watch '*'` discarded every tip after the watches were lost](lost-watches-silence-forward.md)
+- [`forward --watch '*'` discarded the matches of lost watches](lost-watches-silence-forward.md)
 - [At a low issue rate, some members got no token](low-issue-rate-starves-members.md)
 - [A quorum of liars made a returning node skip history](lying-quorum-skips-history.md)
 - [Open: a snapshot of a whole desk can reuse a sequence if a new epoch voids its first use](machine-snapshot-reuses-sequence.md)

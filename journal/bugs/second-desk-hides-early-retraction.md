@@ -8,6 +8,12 @@
 
 **Rejected.** A key that includes the amendment would make a second story of a repeated tip.
 
-**Left to try.** Most such amendments come from a catch-up. The command could wait at one until the log is complete, which delays the newer tips.
+**Fix for the ordinary cases.** The command pauses at an amendment without a tip until the log is complete and the amendment is 10 s old, and then reads it again.
+That covers a catch-up, which fetches the newest entries first, and a tip and an amendment that cross in gossip.
 
-Expected failure: `TestRetractionThatPrecedesItsMatchingTipIsPosted`.
+**Cost.** Any member can delay a feed with a query by 10 s, by sending amendments without a tip. The delays do not add up. During a catch-up, newer tips wait for up to 10 minutes.
+
+**What remains.** The tip arrives after that wait, or only a later correction matches. In the first case the other desk also has the amendment first, unless it is catching up.
+No forwarder can close this with the promised order, only matching posts and a bounded delay: at the amendment, it cannot know whether a match will ever follow.
+
+**Test.** `TestRetractionThatPrecedesItsMatchingTipIsPostedInOrder`, `TestAmendmentsWithoutATipDelayTheFeedOnce`. Expected failure: `TestRetractionIsPostedIfItsTipFollowsACompleteLog`.

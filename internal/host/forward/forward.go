@@ -6,8 +6,11 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
+	"time"
 
 	"treecast/client"
 	"treecast/internal/host/wait"
@@ -34,7 +37,7 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.close()
-	authors, err := openAuthorFile(forwarder.CursorPath+authorFileSuffix, file.cursor == "")
+	authors, err := openAuthorFile(forwarder.CursorPath+authorFileSuffix, file.getCursor() == "")
 	if err != nil {
 		return err
 	}
@@ -50,8 +53,21 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	watches := watchFile{forwarder.CursorPath + watchFileSuffix, forwarder.Node, file}
+	if forwarder.Filter.Watch == client.AnyWatch {
+		var poller sync.WaitGroup
+		defer poller.Wait()
+		pollCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		poller.Go(func() { watches.followNames(pollCtx, forwarder.Logger) })
+	}
+	var completeness logCompleteness
+	var pendingTime time.Time // ReceivedAt of the entry with errTipPending
 	forwardEntry := func(entry client.Entry, nextCursor string) error {
 		if entry.IsUnmatched && !authors.mayContainKey(entry.AuthorKey) {
+			if pendingTime = entry.ReceivedAt; completeness.mayTipFollow(entry) {
+				return errTipPending
+			}
 			return file.storeCursor(nextCursor)
 		}
 		if err := authors.addKey(entry.AuthorKey); err != nil {
@@ -67,17 +83,23 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		return file.storeCursor(nextCursor)
 	}
 	forwarder.Filter.HasAllAmendments = true // The webhook may have a tip by its correction, or by an earlier query.
-	for {
-		err := forwarder.Node.FollowMatches(ctx, file.cursor, forwarder.Filter, func(entry client.Entry) error {
+	for err == nil {
+		err = forwarder.Node.FollowMatches(ctx, file.getCursor(), forwarder.Filter, func(entry client.Entry) error {
 			return forwardEntry(entry, entry.Cursor)
 		}, file.storeCursor)
-		if client.GetErrorCode(err) != client.CodeUnknownCursor {
-			return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, err)
-		}
-		if err := forwardEntry(client.Entry{Cursor: file.cursor, Gap: &client.Gap{Kind: GapReset}}, ""); err != nil {
-			return err
+		switch {
+		case errors.Is(err, errTipPending): // The next stream matches the amendment again.
+			err = completeness.waitForTips(ctx, forwarder.Node.WaitForStatus, pendingTime)
+		case client.GetErrorCode(err) == client.CodeUnknownCursor:
+			if err = nil; forwarder.Filter.Watch == client.AnyWatch {
+				err = watches.checkNames(ctx)
+			}
+			if err == nil {
+				err = forwardEntry(client.Entry{Cursor: file.getCursor(), Gap: &client.Gap{Kind: GapReset}}, "")
+			}
 		}
 	}
+	return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, err)
 }
 
 // waitForEndCursor waits for a node that has no log yet, because it waits for its key.
@@ -91,4 +113,10 @@ func (forwarder Forwarder) waitForEndCursor(ctx context.Context) (string, error)
 			return "", err
 		}
 	}
+}
+
+// isRefusal reports whether err is an answer of the node that a repeat of the request does not change.
+func isRefusal(err error) bool {
+	code := client.GetErrorCode(err)
+	return code != "" && code != client.CodeUnavailable && code != client.CodeBusy
 }

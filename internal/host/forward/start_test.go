@@ -1,7 +1,7 @@
 package forward
 
 import (
-	"errors"
+	"cmp"
 	"io"
 	"log/slog"
 	"net/http"
@@ -13,7 +13,6 @@ import (
 
 	"treecast/client"
 	"treecast/internal/testutil/apitest"
-	"treecast/internal/testutil/knownbug"
 )
 
 // collectKeys runs forwarder against a node with handler until that fails, and returns the idempotency keys that it has posted.
@@ -25,7 +24,7 @@ func collectKeys(t *testing.T, forwarder Forwarder, handler http.HandlerFunc) (k
 	forwarder.Webhook, err = NewWebhook(receiver.URL, FormatJSON, nil)
 	checkNoError(t, err)
 	forwarder.Node, forwarder.Logger = client.New(apitest.StartServer(t, "token", handler).URL, "token"), slog.New(slog.DiscardHandler)
-	forwarder.CursorPath = filepath.Join(t.TempDir(), "cursor")
+	forwarder.CursorPath = cmp.Or(forwarder.CursorPath, filepath.Join(t.TempDir(), "cursor"))
 	t.Log("the forwarder ended with", forwarder.Run(t.Context()))
 	receiver.Close()
 	return keys
@@ -48,22 +47,4 @@ func TestStartAtTheEndWaitsForTheLogOfAJoiningNode(t *testing.T) {
 	if !slices.Equal(keys, []string{"new"}) {
 		t.Errorf("the webhook got %q; expected only the new tip", keys)
 	}
-}
-
-// A webhook that has the tip from another desk discards the repeat, and with it the field amendment.
-func TestRetractionThatPrecedesItsMatchingTipIsPosted(t *testing.T) {
-	const (
-		early = `{"cursor":"1","id":"early","author_key":"aa","kind":"retraction","is_unmatched":true}`
-		tip   = `{"cursor":"2","id":"tip","author_key":"aa","accepts_replies":true,"status":"retracted","amendment":{"id":"early"}}`
-	)
-	keys := collectKeys(t, Forwarder{Filter: client.Filter{Match: "port"}}, func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(writer, "data: "+early+"\n\ndata: "+tip+"\n\ndata: malformed\n")
-	})
-	var violation error
-	if slices.Equal(keys, []string{"tip"}) {
-		violation = errors.New("the webhook got no request with the retraction's key")
-	} else if !slices.Equal(keys, []string{"early", "tip"}) {
-		t.Fatalf("the webhook got %q", keys)
-	}
-	knownbug.ExpectFailure(t, "second-desk-hides-early-retraction", violation)
 }
