@@ -71,7 +71,7 @@ type index struct {
 
 	// The core must not wait for the table's file, so it reads only the following fields, under Log.mutex.
 	recentMarkers recent.Map[marker, struct{}]
-	// recentRanks has the highest kind and the highest revision of each author.
+	// recentRanks has the highest kind and the highest correction revision of each author.
 	recentRanks  recent.Map[authorKey, rank]
 	reservations map[reservationKey]*reservation
 	// lastEncoded is the reservation that awaits HandleSubmission.
@@ -123,7 +123,7 @@ func (log *Log) indexFrame(f *frame, carrier *message.Message, position inbox.Po
 		index.recentMarkers.Set(f.linked.Marker, struct{}{})
 	}
 	if highest, _ := index.recentRanks.Get(f.author); f.kind != frameSealed {
-		index.recentRanks.Set(f.author, rank{kind: max(highest.kind, f.kind), revision: max(highest.revision, added.revision)})
+		index.recentRanks.Set(f.author, rank{kind: max(highest.kind, f.kind), revision: max(highest.revision, added.getCorrectionRevision())})
 	}
 }
 

@@ -44,7 +44,7 @@ func (index *index) reserveFrame(f *frame, messageKey []byte, sequence uint32) *
 	return added
 }
 
-// getRecentRank returns the highest kind and the highest revision of the reserved and the recently logged frames of author.
+// getRecentRank returns the highest kind and the highest correction revision of the reserved and the recently logged frames of author.
 func (index *index) getRecentRank(author authorKey) rank {
 	highest, _ := index.recentRanks.Get(author)
 	for key, reserved := range index.reservations {
@@ -52,7 +52,7 @@ func (index *index) getRecentRank(author authorKey) rank {
 			continue
 		}
 		// A failed retraction may not have reached any desk, so it does not keep its author from sending another.
-		if highest.revision = max(highest.revision, key.linked.Revision); key.kind != frameRetraction || reserved.state != outbox.StateFailed {
+		if highest.revision = max(highest.revision, rank{kind: key.kind, revision: key.linked.Revision}.getCorrectionRevision()); key.kind != frameRetraction || reserved.state != outbox.StateFailed {
 			highest.kind = max(highest.kind, key.kind)
 		}
 	}

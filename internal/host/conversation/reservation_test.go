@@ -112,6 +112,24 @@ func TestRevisionShowsNeitherAMissingTipNorAnswers(t *testing.T) {
 	}
 }
 
+func TestOnlyTheReceiptOfARetractionShowsItsCorrections(t *testing.T) {
+	for correctionCount := range 3 {
+		f, secret := newFixture(t), drawSecret()
+		f.deliverRequest(Request{Kind: client.KindTip, Secret: &secret})
+		for range correctionCount {
+			f.submitRequest(Request{Kind: client.KindCorrection, Secret: &secret, Text: []byte("text")})
+		}
+		request := Request{Kind: client.KindRetraction, Secret: &secret}
+		retraction := f.deliverRequest(request)
+		repeat, err := f.NewDraft(t.Context(), request, &outbox.Submission{})
+		checkNoError(t, err)
+		receipt := client.Receipt{ID: retraction.ID().String()}
+		if repeat.CompleteReceipt(&receipt); parseFrame(retraction).linked.Revision != 1 || receipt.Revision != correctionCount+1 {
+			t.Errorf("after %d corrections, the frame has the revision %d and the receipt %d", correctionCount, parseFrame(retraction).linked.Revision, receipt.Revision)
+		}
+	}
+}
+
 func TestRepeatGetsTheRevisionOfItsBroadcast(t *testing.T) {
 	f, secret := newFixture(t), drawSecret()
 	f.deliverRequest(Request{Kind: client.KindTip, Secret: &secret})

@@ -28,10 +28,29 @@ func (draft *Draft) chargeBudget(bits float64) (fields linkedFields, err error) 
 	fields.Marker = draft.budget.deriveMarker(draft.LinkedCount, draft.limit)
 	if draft.Kind != client.KindAnswer {
 		// The revision is public, so it depends neither on the answers nor on whether the desk has the tip.
-		fields.Revision = max(draft.latest.revision, recent.revision, uint32(draft.LastRevision)) + 1
-		draft.revision = fields.Revision
+		draft.revision = draft.getNextRevision(recent)
+		fields.Revision = draft.revision
+	}
+	if draft.Kind == client.KindRetraction {
+		fields.Revision = retractionRevision
 	}
 	return fields, nil
+}
+
+// retractionRevision is in the frame of every retraction, which outranks all corrections by its kind. The
+// revision of its receipt would show a correction that it has superseded before that left the desk.
+const retractionRevision = 1
+
+// getNextRevision takes the result of index.getRecentRank.
+func (draft *Draft) getNextRevision(recent rank) uint32 {
+	return max(draft.latest.getCorrectionRevision(), recent.revision, uint32(draft.LastRevision)) + 1
+}
+
+func (r rank) getCorrectionRevision() uint32 {
+	if r.kind != frameCorrection {
+		return 0
+	}
+	return r.revision
 }
 
 func (draft *Draft) checkBudget(linkedCount int, isRetracted bool) error {
@@ -83,6 +102,9 @@ func (draft *Draft) findRevision(id message.ID) uint32 {
 		}
 	}
 	log.mutex.Unlock()
+	if draft.Kind == client.KindRetraction {
+		return draft.getNextRevision(recent)
+	}
 	if revision > 0 {
 		return revision
 	}
