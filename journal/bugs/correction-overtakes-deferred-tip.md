@@ -12,5 +12,22 @@ And cancelling the tip released its amendments. That is now refused until they a
 **Tests.** `TestAmendmentAwaitsTheDeferralOfItsTip`, `TestAmendmentAwaitsALongerDeferralOfItsTipAfterARestart`, `TestTipIsCancelledOnlyAfterItsUnsentAmendments` and `TestAmendmentNamesThePendingFramesOfItsAuthor`.
 
 **Cost.** After a crash, a retraction waits with its tip, by up to 7.2 hours among 1,000 members. The desk cannot cancel that tip, so both are published then.
-The retraction of a published tip also awaits a deferred correction. If it left first, its revision or the later correction would show that its desk had returned just before.
-An independent test showed that wait at 4 of 4 desks. It is a regression of this fix, and is kept. No test covers it.
+
+## A published tip's retraction waited behind its deferred correction
+
+This was a regression of the first fix, which an independent test showed at 4 of 4 desks. The wait was up to 7.2 hours among 1,000 members.
+
+**Cause.** A retraction that left first would have shown the outage twice: by a revision that skips one, and by the correction that follows it hours later.
+
+**Fix.** The frame of every retraction has revision 1, because all releases rank a retraction above each correction by its kind. Its receipt keeps the next revision.
+A retraction then waits only for its tip. Once it has left, a correction that has to wait is cancelled, or fails if it may have left.
+
+The same leak existed without any wait: a retraction could overtake a correction whose first window was lost, and a stop then deferred that correction.
+So a retraction is accepted only after its corrections have returned, which keeps the link on the disk.
+
+**Rejected.** Giving the retraction the revision of the superseded correction. A desk that has just returned may not know that this correction is public, and the repeated revision would then show that.
+
+**Tests.** `amendment_test.go` of the outbox, and `TestOnlyTheReceiptOfARetractionShowsItsCorrections`.
+
+**Cost.** The text of such a correction is never published. Two retractions from different desks are ordered by their IDs instead of their revisions.
+During an upgrade, revision 1 after a correction shows that its desk has upgraded.

@@ -51,11 +51,11 @@ func (outbox *Outbox) Tick(now clock.Instant) {
 // advanceBroadcast takes the nearest earlier broadcast of the channel that is pending, or nil, as predecessor.
 func (outbox *Outbox) advanceBroadcast(now clock.Instant, pending, predecessor *entry) {
 	outbox.reviewEmissions(pending)
-	pending.awaitsPredecessor = predecessor != nil && outbox.holdsSuccessors(predecessor) || outbox.isAnyHolding(pending.amendedIDs)
+	pending.awaitsPredecessor = predecessor != nil && outbox.holdsSuccessors(predecessor) || outbox.awaitsAmended(pending)
 	if pending.phase == phaseSending && outbox.isHeld(pending) {
 		pending.phase = phaseWaiting // A node that wakes from a suspension emits trees before it is ready.
 	}
-	if outbox.isAcceptanceDue(now, pending) && pending.phase != phaseSending && predecessor == nil {
+	if outbox.isAcceptanceDue(now, pending) && pending.phase != phaseSending && predecessor == nil && !outbox.awaitsCorrection(pending) {
 		outbox.acceptBroadcast(pending)
 		return
 	}
@@ -90,7 +90,7 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 	if outbox.needsRenewal(pending) && !outbox.canSend(pending) && outbox.Inbox.Chain.IsFresh(now.Local) && outbox.wasReady && now.Local.Sub(outbox.resumedAt) > lastVerdictTimeout {
 		pending.IsWithheld = true
 	}
-	if outbox.failIfUnlistable(pending, predecessor) {
+	if outbox.finishIfSuperseded(pending) || outbox.failIfUnlistable(pending, predecessor) {
 		return
 	}
 	switch {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"treecast/internal/format/clock"
-	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -123,14 +122,6 @@ func (outbox *Outbox) isDeferred(e *entry) bool {
 func (outbox *Outbox) holdsSuccessors(e *entry) bool {
 	return e.awaitsPredecessor ||
 		!e.isFinal() && e.phase != phaseReturned && outbox.isAnonymous(e) && outbox.canSend(e) && (outbox.tickedAt < max(e.heldUntil, e.deferral.until) || outbox.needsRenewal(e) || e.isRenewalUnstored)
-}
-
-// isAnyHolding is holdsSuccessors for what a broadcast amends. An amendment that precedes its tip would show that its desk has just returned.
-func (outbox *Outbox) isAnyHolding(ids []message.ID) bool {
-	return slices.ContainsFunc(ids, func(id message.ID) bool {
-		amended := outbox.entriesByID[id]
-		return amended != nil && outbox.holdsSuccessors(amended)
-	})
 }
 
 // GetDeferralWarning describes the wait of the broadcasts that are deferred or held, or returns "". It

@@ -79,12 +79,12 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if submission.IdempotencyKey != "" {
 		record.Sealed = sealer.sealReceipt(outbox.Random, record.Receipt)
 	}
-	outbox.addEntry(&entry{Record: record, transmission: transmission{
-		phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: outbox.conditions.AdmissionProbability,
-		amendedIDs: submission.AmendedIDs,
-		awaitsPredecessor: outbox.isAnyHolding(submission.AmendedIDs) ||
-			slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == record.Receipt.Tag && outbox.holdsSuccessors(e) }),
-	}})
+	added := &entry{Record: record, transmission: transmission{
+		phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: outbox.conditions.AdmissionProbability, amendedIDs: submission.AmendedIDs,
+	}}
+	added.awaitsPredecessor = outbox.awaitsAmended(added) ||
+		slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.Receipt.Tag == record.Receipt.Tag && outbox.holdsSuccessors(e) })
+	outbox.addEntry(added)
 	outbox.RequestWrite()
 	return record.Receipt, nil
 }

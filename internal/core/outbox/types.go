@@ -54,7 +54,7 @@ type Submission struct {
 	IsLinked bool
 	// IsSigned: the broadcast names this desk to its recipient, so it must not leave together with the others after a hold.
 	IsSigned bool
-	// AmendedIDs are this node's earlier broadcasts that readers expect before this one. It waits while any of them is deferred.
+	// AmendedIDs are this node's earlier broadcasts that readers expect before this one. It waits while any of them is deferred, unless it supersedes that one.
 	AmendedIDs []message.ID
 	// Owner is copied to the Receipt.
 	Owner Owner
@@ -94,7 +94,7 @@ const (
 	StateFailed
 	// StateRefused: the outbox write failed. The message is never sent.
 	StateRefused
-	// StateCancelled: its submitter has withdrawn it before it left.
+	// StateCancelled: its submitter has withdrawn or retracted it before it left.
 	StateCancelled
 	// StateListed: the chain lists it, but the floor has passed it before this node could accept it.
 	// It has been delivered, except at nodes that have a gap for it.
