@@ -30,6 +30,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a backward step of hours, a desk never caught up](backward-step-blocks-catch-up.md)
 - [A backward step of a minute gave every node a gap](backward-step-causes-false-gap.md)
 - [One bad page of a key file withheld new tips](bad-key-page-stops-delivery.md)
+- [One bad sector in the outbox cost a desk its pending tips](bad-page-of-outbox-prevents-start.md)
 - [One bad sector in the watermark hid every later loss of the log](bad-watermark-hides-erasures.md)
 - [No command let a member relay that was invited with `--no-relay`](barred-desk-never-relays.md)
 - [The comparison with GossipSub counted half of the deliveries](benchmark-counts-half.md)
@@ -172,6 +173,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Failed broadcasts took all trees](failed-predecessors-block-feed.md)
 - [Failed reads raised no `log_unreadable`](failed-read-raises-no-warning.md)
 - [A renewed tip that failed blocked its channel for a day](failed-renewal-loses-successor.md)
+- [One failed sync on a full disk freed the outbox's reserve](failed-sync-frees-outbox-reserve.md)
 - [The Go client classified a delivered tip as not sent](failed-tip-reported-as-not-sent.md)
 - [A tip that had left could be cancelled after failed writes and a crash](failed-write-permits-false-cancellation.md)
 - [Directories that signed nothing were shown as `live`](failing-directory-shown-live.md)

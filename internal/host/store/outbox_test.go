@@ -54,7 +54,7 @@ func TestCorruptOutboxIsAnError(t *testing.T) {
 	for _, damage := range []func([]byte) []byte{
 		func([]byte) []byte { return nil },
 		func(data []byte) []byte { return data[:len(data)-1] },
-		func(data []byte) []byte { data[100] ^= 1; return data },
+		func(data []byte) []byte { data[100] ^= 1; data[outboxPageSize+101] ^= 1; return data },
 	} {
 		requireNoError(t, store.WriteOutbox(&snapshot))
 		files.modifyFile(filepath.Join(testDirectory, outboxName), damage)

@@ -25,7 +25,7 @@ type outboxState struct {
 }
 
 // ReadOutbox returns the stored snapshot, which is empty if none was ever
-// written. A damaged file is an error that wraps ErrCorrupt. Call it before WriteOutbox.
+// written. A file with more than one damaged page is an error that wraps ErrCorrupt. Call it before WriteOutbox.
 func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
@@ -36,12 +36,12 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 	store.outbox.nonces = outboxNonces{Current: nonce, Previous: nonce}
 	store.outbox.generation.Store(generateRandomID() & generationMask)
 	path := filepath.Join(store.directory, outboxName)
-	data, err := readFile(store.log.files, path)
+	_, data, err := readOutboxFile(store.log.files, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return outbox.Snapshot{}, nil
 	}
 	if err != nil {
-		return outbox.Snapshot{}, err
+		return outbox.Snapshot{}, describeOutboxError(path, err)
 	}
 	snapshot, nonces, err := decodeOutbox(store.log.options.Network, data)
 	_, markerErr := getFileSize(store.log.files, path+outboxMarkerSuffix)
@@ -49,7 +49,7 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 		snapshot, err = recoverOutbox(store.log.options.Network, data)
 	}
 	if err != nil {
-		return outbox.Snapshot{}, fmt.Errorf("%s: %w", path, err)
+		return outbox.Snapshot{}, describeOutboxError(path, err)
 	}
 	isLatest := nonce != invalidNonce && (nonce == nonces.Current || nonce == nonces.Previous)
 	if isLatest && nonces.Current != 0 {
@@ -58,6 +58,13 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 	snapshot.IsRestored = snapshot.IsRestored || !isLatest || readFileVersion(data) < 3 && isCopiedFile(path)
 	store.outbox.recordsSize = getRecordsSize(snapshot.Records)
 	return snapshot, nil
+}
+
+func describeOutboxError(path string, err error) error {
+	if errors.Is(err, ErrCorrupt) || isBadPage(err) {
+		return fmt.Errorf("%s: %w; delete the file to start without this desk's channels and pending tips", path, err)
+	}
+	return fmt.Errorf("%s: %w", path, err)
 }
 
 // WriteOutbox durably replaces the stored snapshot. After an error the previous
@@ -98,7 +105,8 @@ func concealWriteCount(path string) {
 // writeOutboxFile replaces the file, or overwrites it if a full disk has left it without a reserve.
 func (store *Store) writeOutboxFile(snapshot *outbox.Snapshot, nonces outboxNonces, addsRecords bool) error {
 	files, network, path := store.log.files, store.log.options.Network, filepath.Join(store.directory, outboxName)
-	err := replaceWithReserve(inPlaceFileSystem{files}, path, encodeOutbox(network, snapshot, nonces), addsRecords)
+	document := encodeOutbox(network, snapshot, nonces)
+	err := replaceWithParity(inPlaceFileSystem{files}, path, document, computeOutboxParity(document), addsRecords)
 	if isDiskFull(err) && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) && !hasReserve(files, path) {
 		store.outbox.hasMarker = true
 		overwriteErr := overwriteOutbox(files, path, network, *snapshot, nonces)

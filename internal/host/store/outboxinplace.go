@@ -31,7 +31,7 @@ const (
 
 // overwriteOutbox is WriteOutbox without a second file. After a crash within it, the outbox counts as restored.
 func overwriteOutbox(files fileSystem, path string, network keys.NetworkID, snapshot outbox.Snapshot, nonces outboxNonces) error {
-	stored, err := readFile(files, path)
+	stored, _, err := readOutboxFile(files, path)
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ type storedNonce struct {
 	BirthTime int64
 }
 
-// invalidNonce stands for a copied file, or one without outboxNonceMagic, which a user has overwritten to mark a restoration.
+// invalidNonce stands for a copied or unreadable file, or one without outboxNonceMagic, which a user has overwritten to mark a restoration.
 const invalidNonce = math.MaxUint64
 
 // readOutboxNonce returns 0 if the file is missing, incomplete, damaged or of another network.
@@ -42,7 +42,10 @@ func (store *Store) readOutboxNonce() (uint64, error) {
 	if options.OutboxNonceFile == "" {
 		return 0, nil
 	}
-	data, err := readFile(options.files, options.OutboxNonceFile)
+	data, err := readFile(store.log.files, options.OutboxNonceFile)
+	if isBadPage(err) {
+		return invalidNonce, nil
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("read %s; deleting it ends this desk's open channels, if it has any: %w", options.OutboxNonceFile, err)
 	}

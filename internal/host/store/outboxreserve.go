@@ -20,6 +20,11 @@ const (
 // replaceWithReserve is replaceFile. If addsRecords, it fails unless their erasure has its
 // reserve. Otherwise it falls back on the reserve.
 func replaceWithReserve(files fileSystem, path string, data []byte, addsRecords bool) error {
+	return replaceWithParity(files, path, data, nil, addsRecords)
+}
+
+// replaceWithParity is replaceWithReserve for a file that ends with parity, unless it falls back on the reserve.
+func replaceWithParity(files fileSystem, path string, data, parity []byte, addsRecords bool) error {
 	reservePath, reserveSize := path+outboxReserveSuffix, int64(len(data)+outboxReserveMargin)
 	recoverReserve(files, path)
 	_ = os.Remove(path + outboxReplacedSuffix) // it exists only after a crash, and the next write repeats this
@@ -28,7 +33,7 @@ func replaceWithReserve(files fileSystem, path string, data []byte, addsRecords 
 			return err
 		}
 	}
-	err := replaceFile(files, path, data, fileMode)
+	err := replaceFile(files, path, append(data, parity...), fileMode)
 	if err != nil && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) && fitsReserve(files, path, int64(len(data))) {
 		err = exchangeWithReserve(files, path, data)
 	}
@@ -44,8 +49,9 @@ func exchangeWithReserve(files fileSystem, path string, data []byte) error {
 	reservePath, replacedPath := path+outboxReserveSuffix, path+outboxReplacedSuffix
 	linkErr := os.Link(path, replacedPath)
 	err := replaceFile(reserveFileSystem{files, reservePath, int64(len(data))}, path, data, fileMode)
-	if linkErr == nil && (err != nil || overwriteWithZeros(files, replacedPath) != nil || files.rename(replacedPath, reservePath) != nil) {
-		_ = files.remove(replacedPath) // the next write repeats it
+	if err != nil || linkErr == nil && (overwriteWithZeros(files, replacedPath) != nil || files.rename(replacedPath, reservePath) != nil) {
+		recoverReserve(files, path)
+		_ = errors.Join(os.Remove(replacedPath), files.remove(path+temporarySuffix)) // the next write repeats it
 	}
 	return err
 }
@@ -134,6 +140,9 @@ func (files reserveFileSystem) openFile(path string, _ int, _ fs.FileMode) (file
 	}
 	return opened, nil
 }
+
+// remove leaves the former reserve of a failed write to recoverReserve. The rename in openFile replaces any other file.
+func (reserveFileSystem) remove(string) error { return nil }
 
 // inPlaceFileSystem gives each new outbox and the reserve blocks that can be overwritten. A
 // copy on write would make the reserve useless. Neither has content to keep when it is opened with os.O_CREATE.

@@ -59,3 +59,35 @@ func TestCrashDuringAnExchangeKeepsTheReserve(t *testing.T) {
 		}
 	}
 }
+
+// failingSyncFileSystem is full, and fails the sync with index failedIndex.
+type failingSyncFileSystem struct {
+	alwaysFullFileSystem
+	failedIndex *int
+}
+
+type failingSyncFile struct {
+	file
+	failedIndex *int
+}
+
+func (files failingSyncFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
+	opened, err := files.alwaysFullFileSystem.openFile(path, flag, mode)
+	return failingSyncFile{opened, files.failedIndex}, err
+}
+
+func (opened failingSyncFile) syncData() error {
+	if *opened.failedIndex--; *opened.failedIndex == -1 {
+		return syscall.EIO
+	}
+	return opened.file.syncData()
+}
+
+func TestOneFailedSyncOfAnExchangeKeepsTheReserve(t *testing.T) {
+	for failedIndex := range 2 {
+		path := filepath.Join(t.TempDir(), outboxName)
+		requireNoError(t, replaceWithReserve(osFileSystem{}, path, []byte("secret, pending"), true))
+		_ = replaceWithReserve(failingSyncFileSystem{failedIndex: &failedIndex}, path, []byte("secret, final"), false)
+		requireNoError(t, replaceWithReserve(alwaysFullFileSystem{}, path, []byte("erased"), false))
+	}
+}

@@ -87,7 +87,7 @@ func (entry headEntry) hasRecord(record outbox.Record) bool {
 // eraseWithTombstones erases the entries that snapshot lacks, and stores no other change. The
 // rest is thus an earlier state, so the outbox counts as restored until it is written as a whole.
 func eraseWithTombstones(files fileSystem, path string, network keys.NetworkID, snapshot *outbox.Snapshot) error {
-	stored, err := readFile(files, path)
+	stored, document, err := readOutboxFile(files, path)
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func eraseWithTombstones(files fileSystem, path string, network keys.NetworkID, 
 		clear(zeroed[entry.countOffset+listCountSize : entry.end])
 		marked[entry.tombstoneOffset], zeroed[entry.tombstoneOffset], zeroed[entry.tailOffset] = tombstone, tombstone, stored[entry.tailOffset]
 	}
-	if _, err := decodeDocument(outboxMagic, network, stored); err == nil && bytes.Equal(zeroed, stored) {
+	if _, err := decodeDocument(outboxMagic, network, document); err == nil && bytes.Equal(zeroed, stored) {
 		return errors.New("the change erases no entry")
 	}
 	clear(zeroed[headSize:])
