@@ -136,3 +136,14 @@ func (client *Client) ListReplies(ctx context.Context, secret Secret, after stri
 func (client *Client) CancelBroadcast(ctx context.Context, id string) (Receipt, error) {
 	return requestJSON[Receipt](ctx, client, http.MethodDelete, "/v1/broadcasts/"+url.PathEscape(id), nil)
 }
+
+// CancelTip is CancelBroadcast for the tip with secret, whichever token has submitted it. Call it before a retraction,
+// which would publish a tip that has not left. After CodeNotFound or CodeNotCancellable, the tip needs that retraction.
+func (client *Client) CancelTip(ctx context.Context, secret Secret) (Receipt, error) {
+	request, err := client.newRequest(ctx, http.MethodDelete, "/v1/broadcasts", nil, nil)
+	if err != nil {
+		return Receipt{}, err
+	}
+	request.Header.Set(SecretHeader, string(secret))
+	return fetchJSON[Receipt](client, request)
+}

@@ -43,13 +43,8 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 From reading:
 
-- A `send --secret-file` with an unknown outcome records no `linked_count`, so its tip cannot be corrected after retention unless the command is repeated.
-- A retraction cancels an unsent tip only if the secret's file has `tip_id`, and never in the inbox. If the cancellation's write hangs, `retract` also broadcasts its reason.
-- Two concurrent commands with one new secret's file and idempotency key: the refusal of the first removes the secret that the second has used.
-- A rarely matching watch reports a gap at its first match after retention has passed `seen_cursor`, although an open page has counted every entry.
 - After the upgrade, `correct` is accepted for a tip whose retraction the previous release's retention had removed.
 - If `inbox/history` cannot be saved, a restart changes the order under an open search. Gap entries move above the history that they belong to, and a reordered search can return `limit` + 1 entries.
-- `tail` at a joining node exits with 75.
 
 ## From the independent tests of 25a6ab51 and its fixes
 
@@ -60,7 +55,6 @@ From reading, unless a run is named:
 - After a long outage of the directories, a desk that has just returned on 10 Mbit/s cannot download the backlog within 30 s of its acceptance.
 - Successors that were stored just before the buffer filled never showed `has_spread` in one run, so they may cost further trees.
 - After an outage of 60 hours, an expired tip stayed pooled for 55 s before it was accepted, in one simulation.
-- Plain `inbox` has one file per address, so a tab of a read-only token gets the latest command's rights at a reload.
 - At round trips of 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
 - One run returned `listed` for a fresh tip under load, with four of eight nodes damaged.
@@ -72,7 +66,7 @@ From reading, unless a run is named:
 - The archive never shrinks. It took half of a disk of 2 to 4 MB in one run, whose desks had not caught up 75 s after the load. Its reserve is 0 from a start until retention first succeeds.
 - `recordConflict` cuts a gap at the node's own time, but records it as complete. If all nodes crash just after a fork's resumption, a holder below the floor may find no rival.
 - An undeletable obsolete file keeps `inbox/history` unsaved. A manifest that is truncated to anything but its half is refused.
-- After a crash, no tip can be cancelled. `retract` publishes an unsent tip whose only correction was cancelled.
+- After a crash, no tip can be cancelled.
 - A sender that restarts while `--discard-history` lists a long history again may end its channels.
 - Near `fault_bound`, false losses of the majority defer a desk's pending tips. So may a restart of all nodes without a quorum.
 - The decoy files of the outbox give a standard deviation of only 9 inode numbers a minute.

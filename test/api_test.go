@@ -183,6 +183,7 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 		api.checkResponse(ctx, requestLine, "", 200)
 	}
 	api.secret = client.NewSecret()
+	api.checkResponse(ctx, "DELETE /v1/broadcasts", "", 404)
 	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/broadcasts", "third", 201), &receipt))
 	api.checkResponse(ctx, "DELETE /v1/broadcasts/"+receipt.ID, "", 409)
 	api.checkResponse(ctx, "POST /v1/broadcasts?timeout=0s&kind=question&signed=true&to="+receipt.ID, "question", 202)

@@ -235,11 +235,8 @@ func TestQueuedTipsAreCancelledOnlyByTheirToken(t *testing.T) {
 	token, err := desk.Client.CreateToken(ctx, "colleague", client.ScopeSend)
 	checkNoError(t, err)
 	colleague := client.New(desk.Config.APIURL(), token.Token)
-	var queue []client.Submission
-	for index := range 24 {
-		queue = append(queue, newTip("", fmt.Sprint("tip ", index)))
-	}
-	receipts := expected.storeTips(ctx, t, desk, queue...)
+	receipts := expected.storeTips(ctx, t, desk, newTip("", "first"))
+	fillers := fillQueue(ctx, t, desk)
 	queued := payloadSet{}.storeTips(ctx, t, desk, newTip("", "cancelled by its ID"))[0]
 	_ = startCommand(t, "send", "--config", desk.ConfigFile, "--timeout", "0s", "--secret-file", secretFile, "cancelled by its secret").Wait()
 	_, cancellationErr := colleague.CancelBroadcast(ctx, queued.ID)
@@ -252,6 +249,10 @@ func TestQueuedTipsAreCancelledOnlyByTheirToken(t *testing.T) {
 	}
 	waitUntilAccepted(ctx, t, desk, receipts[0])
 	checkCommandRefusal(ctx, t, desk, "not_cancellable", "cancel", receipts[0].ID)
+	expected.cancelFillers(ctx, t, desk, fillers)
+	for index := range 23 {
+		expected.storeTips(ctx, t, desk, newTip("", fmt.Sprint("tip ", index)))
+	}
 	cluster.KillNode(desk.Index)
 	restartNode(ctx, t, cluster, desk.Index)
 	waitUntil(ctx, t, "nothing is pending", func() bool {

@@ -60,9 +60,7 @@ func TestInboxIgnoresTheSecondClickOnIrreversibleControls(t *testing.T) {
 			}
 			tab.toggleCheckbox("#accepts-replies")
 			tab.pasteDraft(conversationTip)
-			for index := range 100 {
-				payloadSet{}.storeTips(ctx, t, desk, newTip("", fmt.Sprint("tip ", index)))
-			}
+			fillQueue(ctx, t, desk)
 			tab.activateControl("#send")
 			tab.checkSecondClickIsIgnored(".cancel-tip")
 			tab.checkSecondClickIsIgnored(".secret button:last-child")
@@ -180,6 +178,23 @@ func TestInboxOpensEachQuestionUnsigned(t *testing.T) {
 	f.activateControl("#question-dialog .close-dialog")
 	f.activateControl(".tip .reply")
 	f.checkCount("#is-signed:checked", 0)
+}
+
+func TestInboxPublishesNothingWithTheSecretOfAQuestion(t *testing.T) {
+	f := startSendingTest(t)
+	_, err := f.desk.Client.Broadcast(f.testCtx, client.Submission{Secret: client.NewSecret(), Payload: []byte(conversationTip)})
+	checkNoError(t, err)
+	f.activateControl(".tip .reply")
+	f.fillField("#question", conversationQuestion)
+	f.activateControl("#send-question")
+	f.waitForText("#question-dialog [role=status]", "Accepted")
+	saved := strings.Join(f.readTexts(".secret code"), " ")
+	f.activateControl("#question-dialog .close-dialog")
+	f.activateControl("#use-secret")
+	f.fillField("#secret", saved)
+	f.activateControl("#retract")
+	f.activateControl("#confirm-retraction")
+	f.waitForText("#author-outcome", "Not sent. This is the secret of a question")
 }
 
 func TestInboxStartsWithoutSiteData(t *testing.T) {

@@ -2,7 +2,6 @@ package test
 
 import (
 	"encoding/hex"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -147,9 +146,7 @@ func TestInboxCancelsAQueuedTip(t *testing.T) {
 	tab.openInbox(desk)
 	tab.pressKeys("n")
 	tab.pasteDraft(conversationTip)
-	for index := range 40 {
-		payloadSet{}.storeTips(ctx, t, desk, newTip("", fmt.Sprint("tip ", index)))
-	}
+	fillQueue(ctx, t, desk)
 	tab.activateControl("#send")
 	tab.activateControl(".cancel-tip")
 	tab.waitForText("#outcomes", "Cancelled. The tip has not left this desk")

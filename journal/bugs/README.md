@@ -46,6 +46,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A busy host failed the relay test](busy-host-fails-relay-test.md)
 - [Hidden canaries caused a false retention gap](canaries-cause-false-gap.md)
 - [A retention gap counted canaries as deleted tips](canaries-count-as-deleted-tips.md)
+- [The test of cancellations failed on a loaded machine](cancellation-test-races-its-queue.md)
 - [After a cancelled rotation, a transient error left a member "revoked" for good](cancelled-key-hangs-node.md)
 - [A capped copy count kept the channel limit of more copies](capped-copies-keep-channel-limit.md)
 - [After a catch-up, the inbox listed the newest tip below older ones](catch-up-buries-newest-tip.md)
@@ -248,6 +249,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`invite --csv` took a data row for the header](import-takes-row-for-header.md)
 - [`invite --csv` took a title or a data cell for the header](import-takes-wrong-header.md)
 - [With few relays, surplus desks got no link](inbound-limit-starves-desks.md)
+- [The inbox could not cancel an unsent tip that had a correction](inbox-cannot-cancel-amended-tip.md)
 - [The inbox said "Not sent" for a delivered tip](inbox-denies-delivered-tip.md)
 - [The inbox said "No tips yet" although it had muted ones](inbox-denies-muted-tips.md)
 - [A closed dialog hid a failure, or denied a sent answer](inbox-dialog-loses-outcome.md)
@@ -256,6 +258,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A double click erased a secret, cancelled a tip or skipped a confirmation](inbox-double-click-hits-other-control.md)
 - ["Edit again" put a tip into whichever channel was selected](inbox-edit-again-changes-channel.md)
 - ["Edit again" destroyed an unsent tip](inbox-edit-again-loses-tip.md)
+- [A reload gave a tab of the inbox another token's rights](inbox-file-shares-rights.md)
 - [The inbox did not mark a watch's new matches, and had no way back from older pages](inbox-lacks-position-among-matches.md)
 - [The tab kept sent tips' IDs and closed channels' names](inbox-lists-sent-requests.md)
 - [The inbox lost the Cancel button, and kept a cancelled tip's secret](inbox-loses-cancel-button.md)
@@ -269,6 +272,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip from the web inbox took no correction or answer after retention](inbox-omits-count-of-new-secret.md)
 - [A gap replaced the notice of an earlier one](inbox-overwrites-gap-notice.md)
 - [Sending again after "Outcome unknown" delivered twice](inbox-resend-duplicates-tip.md)
+- [The inbox published a retraction with the secret of a question](inbox-retracts-with-question-secret.md)
 - [The inbox retracted the wrong tip, or none](inbox-retracts-with-wrong-secret.md)
 - [A tip entered a channel that its user had not chosen](inbox-sends-in-other-channel.md)
 - [The inbox's screen differed from what had happened](inbox-shows-false-outcomes.md)
@@ -425,6 +429,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk's queue outlasted its drain limit in a quiet network](quiet-desk-queue-is-slow.md)
 - [A higher `max_broadcast_rate` kept desks with a download budget from starting](raised-minimum-stops-desk.md)
 - [A corrupt leader stopped channels by sealing rapidly](rapid-seals-stop-channels.md)
+- [A rarely matching watch reported a false gap](rare-watch-reports-false-gap.md)
 - [Read errors let liars advance a node's progress](read-errors-cause-silent-miss.md)
 - [A read outage erased delivery keys](read-outage-erases-delivery-keys.md)
 - [After a read outage, a desk failed feed tips that it had never sent](read-outage-fails-unsent-feed.md)
@@ -455,7 +460,10 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Relays that refilled full logs failed a returning desk's delivered tip](refilled-logs-fail-delivered-tip.md)
 - [In a network older than its retention, disks that were erased in turn gave false gaps](refilled-logs-keep-claiming-loss.md)
 - [One refusal of a waiting node ended the inbox's updates](refusal-ends-inbox-updates.md)
+- [A refused `send` removed the secret of a tip that its repeat got accepted](refusal-removes-shared-secret.md)
+- [A refused `retract` or `correct` spent the tip's budget](refused-amendment-spends-budget.md)
 - [On a nearly full disk, a feed's refused submissions blocked erasures](refused-feed-blocks-erasure.md)
+- [`pin add` and `pin remove` reported a stored change as not stored](refused-pin-change-is-stored.md)
 - [One changed bit dropped desks from the registry without an error](registry-damage-is-silent.md)
 - [Inviting an expired desk again erased its `relay=no`, domain and email](reinvitation-drops-relay-bar.md)
 - [A node that had rejected a bitmap kept the older one](rejected-bitmap-is-never-used.md)
@@ -478,6 +486,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A renewed tip whose listing lay in a gap stayed in the pool](renewal-from-a-gap-stays-pooled.md)
 - [A renewed tip hid its undelivered predecessor](renewal-hides-failed-predecessor.md)
 - [An honest desk renewed a tip for an earlier hour, and nodes delivered it twice](renewal-lowers-hour-and-duplicates-tip.md)
+- [A repeated correction was counted after its own first attempt](repeat-counts-its-own-attempt.md)
 - [The repeat of a correction reported the previous revision](repeat-gets-stale-revision.md)
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
 - [After a repeated `revoke` and a snapshot, `recover` revoked a desk that had returned](repeated-revoke-outlives-return.md)
@@ -518,6 +527,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Retention undid a retraction](retention-undoes-retraction.md)
 - [A desk accepted a retired signing key as the join service](retired-key-serves-members.md)
 - [A deferred tip that had not left could not be cancelled](retract-publishes-unsent-tip.md)
+- [A retraction published a tip that it could have cancelled](retraction-misses-cancellation.md)
 - [Six failed bursts named 13% of single tips](retried-single-tip-is-named.md)
 - [Retries went on until they named the sender](retries-name-sender.md)
 - [A tip with many retries got too short a deferral after an outage](retries-shorten-deferral.md)
@@ -673,6 +683,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
 - [The steps after a break-in revived replaced keys](undo-revives-replaced-key.md)
+- [A tip with an unknown outcome could not be corrected after retention](unknown-outcome-leaves-no-count.md)
 - [An archive that could not be listed stopped retention silently](unlistable-archive-stops-retention.md)
 - [A successor that was delivered without its listing reordered a channel](unlisted-successor-reorders-channel.md)
 - [A key file that was lost as a whole blocked or repeated tips](unopenable-key-file-prevents-start.md)

@@ -9,5 +9,4 @@ Found by an independent test of [the deferral](short-outage-names-sender.md), on
 **Test.** `TestUnsentBroadcastIsCancellableOnceItsRestartedNodeHasSearchedTheChain`.
 
 **What remains.** A snapshot of the whole machine that is restored without [the manual step](machine-snapshot-reuses-sequence.md) can cancel a tip that its later state has sent, if a gap hides that.
-A retraction through the API or the web inbox cancels nothing. The inbox has a button for that.
-By reading, `retract` cancels no tip that has had a correction, even a cancelled one. `cancel` does.
+[Other retractions](retraction-misses-cancellation.md) also published their tips.

@@ -28,3 +28,16 @@ func TestStoredWatchWithATermThatFoldsToNothingKeepsWorking(t *testing.T) {
 	fixture.appendMessages(signTips("port", "other"))
 	fixture.checkNewCounts(t, false, 1)
 }
+
+func TestWatchReportsNoGapIfRetentionRemovedOnlyCountedMismatches(t *testing.T) {
+	fixture := newFixture(t, &fakeBackend{})
+	requireNoError(t, fixture.client.PutWatch(t.Context(), "a", "port"))
+	fixture.appendMessages(signTips("other"))
+	fixture.checkNewCounts(t, false, 0)
+	fixture.removeAllEntries()
+	fixture.store.Log().SetRetention(testAppendTime, fixture.store.Log().End())
+	fixture.appendMessages(signTips("port"))
+	fixture.checkNewCounts(t, false, 1)
+	fixture.removeAllEntries()
+	fixture.checkNewCounts(t, true, 1)
+}

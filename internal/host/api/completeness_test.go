@@ -62,8 +62,8 @@ func TestWatchCountsAnEarlyAmendmentWithItsTip(t *testing.T) {
 		{client.Annotation{AuthorKey: "a", AcceptsReplies: true}, "harbor", 2},
 	} {
 		watch.countMessage(store.Entry{Annotation: &store.Annotation{Annotation: step.annotation}}, query.NewDocument([]byte(step.text)))
-		if watch.newCount != step.expectedCount {
-			t.Errorf("after %+v, the count is %d", step, watch.newCount)
+		if watch.matches.count != step.expectedCount {
+			t.Errorf("after %+v, the count is %d", step, watch.matches.count)
 		}
 	}
 }

@@ -114,3 +114,20 @@ func (handler *handler) serveCancellation(writer http.ResponseWriter, request *h
 	}
 	return err
 }
+
+// serveTipCancellation ignores which token has submitted the tip, because the holder of its secret could retract it.
+func (handler *handler) serveTipCancellation(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	secret, err := parseSecret(request.Header)
+	if err != nil {
+		return err
+	}
+	id, err := handler.backend.GetConversationLog().FindCancellationTarget(*secret)
+	if err != nil {
+		return err
+	}
+	receipt, err := handler.backend.Backend.CancelBroadcast(request.Context(), id)
+	if err == nil {
+		writeJSON(writer, http.StatusOK, convertReceipt(receipt))
+	}
+	return err
+}

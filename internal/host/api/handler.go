@@ -69,6 +69,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 	handler.watches = &watchTable{storage: log}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSend, submissionParameterNames, handler.serveSubmission},
+		{http.MethodDelete, "/v1/broadcasts", accessSend, nil, handler.serveTipCancellation},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSend, nil, handler.serveReceipt},
 		{http.MethodDelete, receiptPathPrefix + "{id}", accessSend, nil, handler.serveCancellation},
 		{http.MethodGet, "/v1/replies", accessRead, []string{"after"}, handler.serveReplies},

@@ -47,6 +47,16 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         "429": {$ref: "#/components/responses/Busy"}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelTip
+      summary: Cancel the pending tip that has a secret and no amendment, whichever token has submitted it
+      parameters:
+        - {name: Treecast-Secret, in: header, required: true, schema: {$ref: "#/components/schemas/Secret"}}
+      responses:
+        "200":
+          description: The cancellation is on disk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/broadcasts/{id}:
     get:
       operationId: getReceipt
@@ -177,7 +187,7 @@ paths:
       parameters:
         - {name: until, in: query, schema: {type: string}, description: The cursor of the newest entry to consider. By default the end of the log.}
         - {name: reorder_until, in: query, schema: {type: string}, description: "The end_cursor of a status, the same in each request of a search. Lists what a catch-up has fetched after the newer entries that arrived meanwhile."}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "A response has at most 1,000 entries."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "At most 1,000. Skipped gaps count as one, and with reorder_until a final retention gap can exceed the limit."}
         - $ref: "#/components/parameters/Match"
         - $ref: "#/components/parameters/Text"
         - $ref: "#/components/parameters/Tag"

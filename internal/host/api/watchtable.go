@@ -30,12 +30,25 @@ type parsedWatch struct {
 	store.Watch
 	query query.Query
 
-	// newCount and hasGap describe the entries from SeenCursor to countedCursor. watchTable.mutex guards them and the following fields.
+	// matches and hasGap describe the entries from SeenCursor to countedCursor. watchTable.mutex guards them and the following fields.
 	countedCursor string
-	newCount      uint64
+	matches       matchCount
 	hasGap        bool
 	// earlyCounts has, by author key, the amendments that count once their tip arrives and matches.
-	earlyCounts recent.Map[string, uint64]
+	earlyCounts recent.Map[string, matchCount]
+}
+
+// matchCount is a number of entries, and the cursor of the first.
+type matchCount struct {
+	count       uint64
+	firstCursor string
+}
+
+func (total matchCount) add(other matchCount) matchCount {
+	if total.count == 0 || other.count > 0 && store.CompareCursors(other.firstCursor, total.firstCursor) < 0 {
+		total.firstCursor = other.firstCursor
+	}
+	return matchCount{total.count + other.count, total.firstCursor}
 }
 
 // maxEarlyAuthorCount is the least number of authors whose early amendments a watch remembers.
@@ -43,20 +56,20 @@ const maxEarlyAuthorCount = 1024
 
 // countMessage takes an entry that follows countedCursor, with its document.
 func (watch *parsedWatch) countMessage(entry store.Entry, document *query.Document) {
-	annotation := cmp.Or(entry.Annotation, &store.Annotation{})
-	earlyCount, _ := watch.earlyCounts.Get(annotation.AuthorKey)
+	annotation, match := cmp.Or(entry.Annotation, &store.Annotation{}), matchCount{1, entry.Cursor}
+	early, _ := watch.earlyCounts.Get(annotation.AuthorKey)
 	switch {
 	case watch.query.MatchesDocument(document):
-		if watch.newCount++; annotation.AcceptsReplies && earlyCount > 0 {
-			watch.newCount += earlyCount
-			watch.earlyCounts.Set(annotation.AuthorKey, 0)
+		if watch.matches = watch.matches.add(match); annotation.AcceptsReplies && early.count > 0 {
+			watch.matches = watch.matches.add(early)
+			watch.earlyCounts.Set(annotation.AuthorKey, matchCount{})
 		}
 	case !isAmendment(entry):
 	case annotation.TipID == "":
 		watch.earlyCounts.Capacity = maxEarlyAuthorCount
-		watch.earlyCounts.Set(annotation.AuthorKey, earlyCount+1)
+		watch.earlyCounts.Set(annotation.AuthorKey, early.add(match))
 	case watch.query.MatchesPayload(annotation.TipText):
-		watch.newCount++
+		watch.matches = watch.matches.add(match)
 	}
 }
 
@@ -159,13 +172,14 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 		err = cmp.Or(err, ctx.Err())
 	}
 	for _, watch := range watches {
-		if err == nil && watch.newCount > 0 && !watch.hasGap { // Retention may have removed matches since they were counted.
+		if err == nil && watch.matches.count > 0 && !watch.hasGap { // Retention may have removed matches since they were counted.
 			var entries []store.Entry
 			entries, _, err = table.storage.ReadEntries(watch.SeenCursor, 1)
-			watch.hasGap = len(entries) > 0 && entries[0].Gap != nil && entries[0].Gap.Reason == store.GapRetention
+			watch.hasGap = len(entries) > 0 && entries[0].Gap != nil && entries[0].Gap.Reason == store.GapRetention &&
+				store.CompareCursors(entries[0].Cursor, watch.matches.firstCursor) >= 0
 		}
 		list.Watches = append(list.Watches, client.Watch{
-			Name: watch.Name, Query: watch.Query, SeenCursor: watch.SeenCursor, NewCount: watch.newCount, HasGap: watch.hasGap,
+			Name: watch.Name, Query: watch.Query, SeenCursor: watch.SeenCursor, NewCount: watch.matches.count, HasGap: watch.hasGap,
 		})
 	}
 	return list, err

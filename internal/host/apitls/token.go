@@ -25,11 +25,17 @@ func derivePublicKey(apiToken string) ed25519.PublicKey {
 	return deriveKey(apiToken).Public().(ed25519.PublicKey)
 }
 
-// getPinnedKey returns the node's key for a named token or an api_token.
-func getPinnedKey(token string) ed25519.PublicKey {
+// ParseNamedToken returns the node's key if token has the form of a named one.
+func ParseNamedToken(token string) (_ ed25519.PublicKey, isNamed bool) {
 	rest, hasLabel := strings.CutPrefix(token, namedTokenLabel)
 	keyText, _, hasSecret := strings.Cut(rest, "_")
-	if key, err := hex.DecodeString(keyText); hasLabel && hasSecret && err == nil && len(key) == ed25519.PublicKeySize {
+	key, err := hex.DecodeString(keyText)
+	return key, hasLabel && hasSecret && err == nil && len(key) == ed25519.PublicKeySize
+}
+
+// getPinnedKey returns the node's key for a named token or an api_token.
+func getPinnedKey(token string) ed25519.PublicKey {
+	if key, isNamed := ParseNamedToken(token); isNamed {
 		return key
 	}
 	return derivePublicKey(token)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"treecast/client"
@@ -16,22 +17,27 @@ type TipSecretFlag struct {
 	SecretFile string `required:"" placeholder:"FILE" help:"The file that \"send --secret-file\" has written."`
 }
 
-func (flag TipSecretFlag) broadcastAsAuthor(flags *BroadcastFlags, text *string, submission client.Submission) (err error) {
+func (flag TipSecretFlag) readTipFile() (secretFile, error) {
 	file, err := readSecretFile(flag.SecretFile)
-	if err != nil {
-		return err
+	if err == nil && file.isForQuestion {
+		err = fmt.Errorf(`%s has the secret of a question; expected the file that "send --secret-file" has written`, file.path)
 	}
-	if file.isForQuestion {
-		return fmt.Errorf(`%s has the secret of a question; expected the file that "send --secret-file" has written`, file.path)
-	}
+	return file, err
+}
+
+func (command *BroadcastFlags) broadcastAsAuthor(file secretFile, text *string, submission client.Submission) (err error) {
 	if text != nil || submission.Kind != client.KindRetraction {
 		if submission.Payload, err = readPayload(text); err != nil {
 			return err
 		}
 	}
-	submission.LinkedCount, submission.LastRevision = file.linkedCount, file.lastRevision
+	settings, err := command.loadClientSettings()
+	if err != nil {
+		return err
+	}
+	submission.LinkedCount, submission.LastRevision = file.selectCounts(string(*cmp.Or(command.IdempotencyKey, new(singleValue))), settings.APIToken)
 	submission.IsLookup = file.isRetracted && submission.Kind != client.KindAnswer // The command may be a repeat.
-	if err = flags.broadcastSubmission(submission, text, file); submission.IsLookup && client.GetErrorCode(err) == client.CodeOutcomeUnknown {
+	if err = command.broadcastSubmission(submission, text, file); submission.IsLookup && client.GetErrorCode(err) == client.CodeOutcomeUnknown {
 		return &client.Error{Code: client.CodeTipRetracted, Message: file.path + " records that the tip is retracted or cancelled"}
 	}
 	return err
@@ -65,7 +71,11 @@ type answerCommand struct {
 }
 
 func (command *answerCommand) Run() error {
-	return command.broadcastAsAuthor(&command.BroadcastFlags, command.Text, client.Submission{Kind: client.KindAnswer, To: command.ID})
+	file, err := command.readTipFile()
+	if err != nil {
+		return err
+	}
+	return command.broadcastAsAuthor(file, command.Text, client.Submission{Kind: client.KindAnswer, To: command.ID})
 }
 
 type correctCommand struct {
@@ -75,7 +85,11 @@ type correctCommand struct {
 }
 
 func (command *correctCommand) Run() error {
-	return command.broadcastAsAuthor(&command.BroadcastFlags, command.Text, client.Submission{Kind: client.KindCorrection})
+	file, err := command.readTipFile()
+	if err != nil {
+		return err
+	}
+	return command.broadcastAsAuthor(file, command.Text, client.Submission{Kind: client.KindCorrection})
 }
 
 type retractCommand struct {
@@ -84,18 +98,25 @@ type retractCommand struct {
 	Text *string `arg:"" optional:"" help:"The reason, up to 3,840 bytes, or - for standard input."`
 }
 
-// Run cancels a tip that has not left and has no other amendment, because a retraction would still publish it.
+// Run first cancels a tip that has not left, because a retraction would still publish it.
 func (command *retractCommand) Run() error {
-	if file, _ := readSecretFile(command.SecretFile); file.tipID != "" && !file.hasLinked && file.lastRevision == 0 { // broadcastAsAuthor reports the error.
-		if receipt, err := command.cancelBroadcast(file.tipID); err == nil {
-			file.recordRetraction()
-			command.printReceipt(client.Submission{}, receipt)
-			return nil
-		} else if code := client.GetErrorCode(err); code == client.CodeBusy || code == client.CodeUnavailable {
-			return err // The tip may yet be cancelled, and a retraction would then publish its reason without it.
-		}
+	file, err := command.readTipFile()
+	if err != nil {
+		return err
 	}
-	return command.broadcastAsAuthor(&command.BroadcastFlags, command.Text, client.Submission{Kind: client.KindRetraction})
+	receipt, err := command.repeatCancellation(file.cancelTip)
+	switch code := client.GetErrorCode(err); {
+	case err == nil && file.lastRevision == 0:
+		file.recordRetraction()
+		command.printReceipt(client.Submission{}, receipt)
+		return nil
+	case err == nil:
+		file.isCancelled = true
+		printRisk("the tip is cancelled; the retraction is still sent, because another desk may have sent a correction")
+	case code != client.CodeNotFound && code != client.CodeNotCancellable:
+		return err // The tip may be cancelled, and a retraction would then publish its reason without it.
+	}
+	return command.broadcastAsAuthor(file, command.Text, client.Submission{Kind: client.KindRetraction})
 }
 
 type cancelCommand struct {
@@ -104,24 +125,30 @@ type cancelCommand struct {
 }
 
 func (command *cancelCommand) Run() error {
-	receipt, err := command.cancelBroadcast(command.ID)
+	receipt, err := command.repeatCancellation(func(ctx context.Context, nodeClient *client.Client) (client.Receipt, error) {
+		return nodeClient.CancelBroadcast(ctx, command.ID)
+	})
 	if err == nil {
 		fmt.Println(receipt.State, receipt.ID)
 	}
 	return err
 }
 
-func (flag *ConfigFlag) cancelBroadcast(id string) (client.Receipt, error) {
+// repeatCancellation repeats request until the node has decided it, unless the node is down at the first attempt.
+func (flag *ConfigFlag) repeatCancellation(request func(context.Context, *client.Client) (client.Receipt, error)) (client.Receipt, error) {
 	nodeClient, err := flag.newClient()
 	if err != nil {
 		return client.Receipt{}, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), minStoreTimeout)
 	defer cancel()
-	for deadline := time.Now().Add(minStoreTimeout / 2); ; time.Sleep(250 * time.Millisecond) {
-		if receipt, err := nodeClient.CancelBroadcast(ctx, id); client.GetErrorCode(err) != client.CodeBusy || time.Now().After(deadline) {
+	for isFirst, deadline := true, time.Now().Add(minStoreTimeout/2); ; isFirst = false {
+		receipt, err := request(ctx, nodeClient)
+		isUndecided := err != nil && slices.Contains([]client.ErrorCode{"", client.CodeBusy, client.CodeUnavailable}, client.GetErrorCode(err))
+		if !isUndecided || isFirst && isNodeDown(err) || time.Now().After(deadline) {
 			return receipt, err
 		}
+		time.Sleep(250 * time.Millisecond)
 	}
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"net/url"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"treecast/client"
+	"treecast/internal/host/apitls"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
 	"treecast/internal/host/web"
@@ -74,7 +76,12 @@ func writeInboxPage(settings config.Node, sessionToken string) (string, error) {
 	if err := store.CreateDirectory(directory); err != nil {
 		return "", err
 	}
-	path := filepath.Join(directory, "inbox-"+strings.ReplaceAll(settings.APIAddress.String(), ":", "-")+".html")
+	name := "inbox-" + strings.ReplaceAll(settings.APIAddress.String(), ":", "-")
+	// An open tab loads its file again at a reload, and must not get another token's rights. The node stores no such digest.
+	if _, isNamed := apitls.ParseNamedToken(settings.APIToken); isNamed {
+		name += fmt.Sprintf("-%.8x", sha256.Sum256([]byte("treecast inbox file "+settings.APIToken)))
+	}
+	path := filepath.Join(directory, name+".html")
 	pageURL := url.URL{Scheme: "file", Path: "/" + strings.TrimPrefix(filepath.ToSlash(path), "/")}
 	return pageURL.String(), store.WriteFileAtomically(path, web.BuildStandalonePage(settings.APIURL(), sessionToken), 0o600)
 }

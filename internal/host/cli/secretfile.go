@@ -27,7 +27,7 @@ const (
 	tipCheckTimeout = 5 * time.Second
 	// questionLabel is a line of each file that "reply" has created.
 	questionLabel = "secret_kind question"
-	// unansweredLabel precedes the digest of an idempotency key whose broadcast the file counts without a receipt.
+	// unansweredLabel precedes the digest of an idempotency key whose broadcast the following lines count without a receipt.
 	unansweredLabel = "unanswered_key"
 	// retractedLabel is a line of the file of a tip that is retracted or cancelled. The secret's checksum follows it,
 	// because a retraction with a mistyped secret says nothing about the tip once that is repaired.
@@ -45,12 +45,15 @@ type secretFile struct {
 	tipID         string
 	linkedCount   int
 	lastRevision  int
-	// hasLinked: the file records an answer or an amendment.
-	hasLinked     bool
 	isForQuestion bool
 	isRetracted   bool
-	// isNew: this process has created the file.
-	isNew bool
+	// isRemovable: this process has created the file, and no repeat of its command can use it.
+	isRemovable bool
+	// keyLine identifies this command, unless its key is random. isRepeatCounted: the file's latest counts are those of its earlier attempt.
+	keyLine         string
+	isRepeatCounted bool
+	// isCancelled: this process has cancelled the tip.
+	isCancelled bool
 }
 
 func parseSecretFile(content []byte) (file secretFile, err error) {
@@ -68,7 +71,6 @@ func parseSecretFile(content []byte) (file secretFile, err error) {
 		case item[3] == "last_revision":
 			file.lastRevision = max(file.lastRevision, count)
 		default:
-			file.hasLinked = file.hasLinked || file.linkedCount > 0
 			file.linkedCount = max(file.linkedCount, count)
 		}
 	}
@@ -124,7 +126,10 @@ func readSecretFile(path string) (file secretFile, err error) {
 
 // createSecretFile durably writes a new secret and then suffix. If path exists, it reads that file if mayExist, and otherwise fails.
 func createSecretFile(path, suffix string, mayExist bool) (secretFile, error) {
-	file := secretFile{path: path, secret: client.NewSecret(), isNew: true}
+	secret := client.NewSecret()
+	content := string(secret) + "\nsecret_checksum " + computeChecksum(secret) + "\n" + suffix
+	file, _ := parseSecretFile([]byte(content)) // A new secret is well-formed.
+	file.path, file.content, file.isRemovable = path, content, !mayExist
 	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if info, statErr := os.Stat(path); errors.Is(err, os.ErrExist) && statErr == nil && info.Mode().IsRegular() && info.Size() == 0 { // as from mktemp
 		if err = os.Chmod(path, 0o600); err == nil {
@@ -139,7 +144,7 @@ func createSecretFile(path, suffix string, mayExist bool) (secretFile, error) {
 	case err != nil:
 		return file, err
 	}
-	if err := errors.Join(writeLines(output, string(file.secret)+"\nsecret_checksum "+computeChecksum(file.secret)+"\n"+suffix), store.SyncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(writeLines(output, content), store.SyncDirectory(filepath.Dir(path))); err != nil {
 		return file, errors.Join(err, os.Remove(path))
 	}
 	return file, nil
@@ -150,40 +155,83 @@ func writeLines(output *os.File, lines string) error {
 	return errors.Join(err, output.Sync(), output.Close())
 }
 
-// recordOutcome removes a new file after a refusal, and otherwise appends what receipt says of the leak budget.
-func (file secretFile) recordOutcome(submission client.Submission, receipt client.Receipt, submissionErr error) {
-	if submissionErr != nil && file.isNew && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
-		_ = os.Remove(file.path) // The next command reports a file that remains.
+// selectCounts returns the counts to send with an answer or an amendment. A repeat takes the numbers that the file has reserved
+// for its first attempt, unless a later broadcast has passed them. key may be empty, and is the same broadcast only with the same token.
+func (file *secretFile) selectCounts(key, token string) (linkedCount, lastRevision int) {
+	if key == "" {
+		return file.linkedCount, file.lastRevision
 	}
-	// The node may have stored the broadcast, and another desk must not give its numbers to the next one.
-	kind, keyLine := submission.Kind, ""
-	if errors.Is(submissionErr, client.ErrOutcomeUnknown) && kind != "" && kind != client.KindQuestion {
-		if submission.IdempotencyKey != "" {
-			keyLine = fmt.Sprintf("%s %.8x", unansweredLabel, sha256.Sum256([]byte(submission.IdempotencyKey)))
+	file.keyLine = fmt.Sprintf("%s %.8x\n", unansweredLabel, sha256.Sum256(fmt.Appendf(nil, "%q %q", key, token)))
+	if index := strings.LastIndex(file.content, strings.TrimSpace(file.keyLine)); index >= 0 {
+		earlier, err := parseSecretFile([]byte(file.content[:index]))
+		if file.isRepeatCounted = err == nil && file.linkedCount <= earlier.linkedCount+1 && file.lastRevision <= earlier.lastRevision+1; file.isRepeatCounted {
+			return earlier.linkedCount, earlier.lastRevision
 		}
-		if keyLine != "" && strings.Contains(file.content, keyLine) {
+	}
+	return file.linkedCount, file.lastRevision
+}
+
+// recordOutcome removes a removable file after a refusal, and otherwise appends what receipt says of the tip and its leak budget.
+func (file secretFile) recordOutcome(submission client.Submission, receipt client.Receipt, submissionErr error) {
+	if file.path == "" {
+		return
+	}
+	if submissionErr != nil && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
+		if content, _ := os.ReadFile(file.path); file.isRemovable && string(content) == file.content { // Another command may have appended its receipt.
+			_ = os.Remove(file.path) // The next command reports a file that remains.
+		}
+		return
+	}
+	kind, lines := submission.Kind, ""
+	if kind == "" || kind == client.KindQuestion {
+		file.restoreContent()
+	} else if submissionErr != nil && !submission.IsLookup {
+		if file.isRepeatCounted {
 			return
 		}
+		// The node may have stored the broadcast, and another desk must not give its numbers to the next one.
 		if receipt.LinkedCount = file.linkedCount + min(file.linkedCount, 1); kind != client.KindAnswer {
 			receipt.Revision = file.lastRevision + 1
 		}
+		lines = file.keyLine
 	}
-	if receipt.LinkedCount <= file.linkedCount && receipt.Revision <= file.lastRevision {
-		return
+	if receipt.LinkedCount > file.linkedCount || receipt.Revision > file.lastRevision {
+		lines += fmt.Sprintf("linked_count %d\n", receipt.LinkedCount)
 	}
-	lines := fmt.Sprintf("\nlinked_count %d\n", receipt.LinkedCount)
-	if keyLine != "" {
-		lines += keyLine + "\n"
-	}
-	if receipt.Revision > 0 {
+	if receipt.Revision > file.lastRevision {
 		lines += fmt.Sprintf("last_revision %d\n", receipt.Revision)
 	}
-	if kind == "" {
+	if kind == "" && receipt.ID != "" && receipt.ID != file.tipID {
 		lines += "tip_id " + receipt.ID + "\n"
 	}
-	if err := file.appendLines(lines); err != nil {
+	if lines == "" {
+		return
+	}
+	if err := file.appendLines("\n" + lines); err != nil {
 		printRisk(fmt.Sprintf("this broadcast counts against the tip's leak budget only while desks store it: %v", err))
 	}
+}
+
+// restoreContent writes the file again if the command that created it has removed it since this one read it.
+func (file secretFile) restoreContent() {
+	output, err := os.OpenFile(file.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		err = errors.Join(writeLines(output, file.content), store.SyncDirectory(filepath.Dir(file.path)))
+	}
+	if _, statErr := os.Stat(file.path); statErr != nil {
+		printRisk(fmt.Sprintf("the secret's file is gone and cannot be written again: %v", err))
+	}
+}
+
+// cancelTip falls back on the tip's ID, for a mistyped secret and for a node of an earlier release.
+func (file secretFile) cancelTip(ctx context.Context, nodeClient *client.Client) (client.Receipt, error) {
+	receipt, err := nodeClient.CancelTip(ctx, file.secret)
+	if code := client.GetErrorCode(err); code != client.CodeNotFound && code != client.CodeMethodNotAllowed {
+		return receipt, err
+	} else if file.tipID == "" {
+		return receipt, &client.Error{Code: client.CodeNotFound, Message: "the node is sending no tip with this secret"}
+	}
+	return nodeClient.CancelBroadcast(ctx, file.tipID)
 }
 
 // recordRetraction keeps later commands from amending the tip at a desk that has never had its retraction.

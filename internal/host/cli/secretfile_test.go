@@ -1,12 +1,18 @@
 package cli
 
 import (
+	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"treecast/client"
+	"treecast/internal/testutil/apitest"
 )
 
 func FuzzSecretFile(f *testing.F) {
@@ -60,7 +66,8 @@ func TestAmendmentWithAnUnknownOutcomeSpendsItsRevision(t *testing.T) {
 		if file, err = readSecretFile(file.path); err != nil {
 			t.Fatal(err)
 		}
-		file.recordOutcome(client.Submission{Kind: client.KindCorrection, IdempotencyKey: "key"}, client.Receipt{}, outcome)
+		file.selectCounts("key", "token")
+		file.recordOutcome(client.Submission{Kind: client.KindCorrection}, client.Receipt{}, outcome)
 	}
 	if file, err = readSecretFile(file.path); err != nil || file.lastRevision != 2 || file.linkedCount != 3 {
 		t.Errorf("the file has the revision %d and the count %d, with error %v; expected 2 and 3", file.lastRevision, file.linkedCount, err)
@@ -77,6 +84,97 @@ func TestRetractionWithAMistypedSecretDoesNotMarkTheRepairedFile(t *testing.T) {
 	for secret, expected := range map[client.Secret]bool{mistyped: true, client.NewSecret(): false} {
 		if file, err := parseSecretFile([]byte(strings.Replace(string(content), string(mistyped), string(secret), 1))); err != nil || file.isRetracted != expected {
 			t.Errorf("the file records a retraction: %t, with error %v; expected %t", file.isRetracted, err, expected)
+		}
+	}
+}
+
+func TestRefusalRemovesNoSecretThatAnotherCommandUses(t *testing.T) {
+	for _, hasKey := range []bool{true, false} {
+		for _, isRefusalFirst := range []bool{true, false} {
+			path := filepath.Join(t.TempDir(), "secret")
+			first, firstErr := createSecretFile(path, "", hasKey)
+			second, secondErr := createSecretFile(path, "", true)
+			if firstErr != nil || secondErr != nil {
+				t.Fatal(firstErr, secondErr)
+			}
+			steps := []func(){
+				func() {
+					second.recordOutcome(client.Submission{}, client.Receipt{ID: strings.Repeat("a", 64), LinkedCount: 1}, nil)
+				},
+				func() {
+					first.recordOutcome(client.Submission{}, client.Receipt{}, &client.Error{Code: client.CodeBusy})
+				},
+			}
+			if isRefusalFirst {
+				slices.Reverse(steps)
+			}
+			steps[0]()
+			if _, err := os.Stat(path); hasKey && err != nil { // A kill can end the repeat before it records its receipt.
+				t.Errorf("the refusal has removed the file of a repeat: %v", err)
+			}
+			steps[1]()
+			if file, err := readSecretFile(path); err != nil || file.secret != second.secret || file.tipID == "" {
+				t.Errorf("hasKey %t, isRefusalFirst %t: the file is %+v with error %v", hasKey, isRefusalFirst, file, err)
+			}
+		}
+	}
+}
+
+func TestLookupSpendsNoBudget(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secret")
+	_, createErr := createSecretFile(path, "linked_count 2\nlast_revision 1\n", false)
+	file, _ := readSecretFile(path)
+	file.recordOutcome(client.Submission{Kind: client.KindRetraction, IsLookup: true}, client.Receipt{}, client.ErrOutcomeUnknown)
+	if file, err := readSecretFile(path); createErr != nil || err != nil || file.linkedCount != 2 || file.lastRevision != 1 {
+		t.Errorf("the file is %+v with the errors %v and %v; expected unchanged counts", file, createErr, err)
+	}
+}
+
+// startUndecidedNode points the commands at a node with token that answers outcome_unknown. It returns the query of the latest submission.
+func startUndecidedNode(t *testing.T, token string) *atomic.Value {
+	var query atomic.Value
+	node := apitest.StartServer(t, token, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/status" {
+			_, _ = io.WriteString(writer, `{"member_count":5}`)
+			return
+		}
+		query.Store(request.URL.RawQuery)
+		http.Error(writer, `{"error":"outcome_unknown"}`, http.StatusGone)
+	}))
+	t.Setenv(addressVariable, node.Listener.Addr().String())
+	t.Setenv(tokenVariable, token)
+	return &query
+}
+
+func TestRepeatTakesTheNumbersOfItsFirstAttempt(t *testing.T) {
+	file, err := createSecretFile(filepath.Join(t.TempDir(), "secret"), "linked_count 2\nlast_revision 1\n", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, test := range []struct {
+		desk, key    string
+		lastRevision int
+	}{
+		{"first", "a", 1}, {"first", "a", 1}, {"first", "a", 1},
+		{"first", "b", 2},
+		{"first", "a", 3}, {"first", "a", 3}, // The node would raise the first numbers to those of b.
+		{"second", "a", 4}, // Another desk makes a second broadcast.
+	} {
+		query := startUndecidedNode(t, "0123456789abcdef"+test.desk)
+		Run([]string{"correct", "--secret-file", file.path, "--idempotency-key", test.key, "text"})
+		if expected := fmt.Sprintf("last_revision=%d&linked_count=%d&", test.lastRevision, test.lastRevision+1); !strings.Contains(query.Load().(string), expected) {
+			t.Errorf("command %d sent %s; expected %s", index, query.Load(), expected)
+		}
+	}
+}
+
+func TestTipWithAnUnknownOutcomeHasItsCount(t *testing.T) {
+	startUndecidedNode(t, "0123456789abcdef")
+	for expected, flags := range [][]string{{"--channel", "story"}, nil} { // A channel's tip counts as several.
+		path := filepath.Join(t.TempDir(), "secret")
+		code := Run(append([]string{"send", "--secret-file", path, "tip"}, flags...))
+		if file, err := readSecretFile(path); code != exitPending || err != nil || file.linkedCount != expected {
+			t.Errorf("%q exited with %d, and the file has the count %d with error %v; expected %d", flags, code, file.linkedCount, err, expected)
 		}
 	}
 }

@@ -16,6 +16,15 @@ type copies struct {
 	isMigrationDue       bool
 }
 
+func (kept *copies) mayShowRemovedPin() bool {
+	for author := range kept.amendments {
+		if _, isPinned := kept.tips[author]; !isPinned {
+			return true
+		}
+	}
+	return kept.amendmentErr != nil
+}
+
 func (log *Log) getCopies() *copies {
 	log.copiesMutex.Lock()
 	defer log.copiesMutex.Unlock()

@@ -74,6 +74,8 @@ type index struct {
 	// recentRanks has the highest kind and the highest correction revision of each author.
 	recentRanks  recent.Map[authorKey, rank]
 	reservations map[reservationKey]*reservation
+	// cancelledTips lets the repeat of a cancellation find the receipt.
+	cancelledTips recent.Map[authorKey, message.ID]
 	// lastEncoded is the reservation that awaits HandleSubmission.
 	lastEncoded *reservation
 	// end follows the last indexed position.
@@ -85,6 +87,7 @@ func newIndex(table *store.FrameTable) index {
 	return index{
 		table: table, frames: positionSet{}, sealed: positionSet{}, unreadable: positionSet{}, reservations: map[reservationKey]*reservation{},
 		recentMarkers: recent.Map[marker, struct{}]{Capacity: recentFrameCount}, recentRanks: recent.Map[authorKey, rank]{Capacity: recentFrameCount},
+		cancelledTips: recent.Map[authorKey, message.ID]{Capacity: recentFrameCount},
 	}
 }
 
@@ -311,9 +314,10 @@ func (log *Log) Follow(ctx context.Context) {
 	}()
 	for pruneTime := time.Now(); ; {
 		endCursor := log.EndCursor()
-		// A failed step is repeated. Readers get its error from their own calls.
-		if log.retainAmendments(ctx) == nil && log.WaitForEntries(ctx, endCursor) != nil ||
-			wait.Sleep(ctx, followInterval+time.Duration(len(log.getCopies().amendments))*intervalPerCopy) != nil {
+		// A failed step is repeated. Readers get its error from their own calls. The timeout covers a failure in AddPin or RemovePin.
+		waitCtx, cancel := context.WithTimeout(ctx, pruneInterval)
+		isClosed := log.retainAmendments(ctx) == nil && log.WaitForEntries(waitCtx, endCursor) != nil && waitCtx.Err() == nil
+		if cancel(); isClosed || wait.Sleep(ctx, followInterval+time.Duration(len(log.getCopies().amendments))*intervalPerCopy) != nil {
 			return
 		}
 		if time.Since(pruneTime) > pruneInterval {

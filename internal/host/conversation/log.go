@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -250,7 +251,8 @@ func (log *Log) AddPin(entry store.Entry) error {
 		return err
 	}
 	log.invalidateCopies()
-	return log.retainAmendments(context.Background())
+	_ = log.retainAmendments(context.Background()) // Follow repeats it, and the log or the archive has the amendment meanwhile.
+	return nil
 }
 
 // RemovePin implements api.PinStorage.
@@ -259,5 +261,9 @@ func (log *Log) RemovePin(id message.ID) (existed bool, err error) {
 		return existed, err
 	}
 	log.invalidateCopies()
-	return existed, log.retainAmendments(context.Background())
+	if err := log.retainAmendments(context.Background()); err != nil && log.getCopies().mayShowRemovedPin() {
+		// err is not wrapped, because it would say that the pin is unchanged.
+		return existed, fmt.Errorf("the tip is not pinned, but the disk may still show a removed pin by its amendment; repeat the request: %s", err.Error())
+	}
+	return existed, nil
 }

@@ -3,6 +3,7 @@ package conversation
 import (
 	"maps"
 
+	"treecast/client"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
@@ -71,6 +72,26 @@ func (log *Log) listPendingFrames(author authorKey) (ids []message.ID) {
 	return ids
 }
 
+// FindCancellationTarget returns the ID of the tip with secret that this node is sending or has cancelled. It refuses
+// one that has an amendment, which needs the tip and a retraction.
+func (log *Log) FindCancellationTarget(secret Secret) (message.ID, error) {
+	author := secret.deriveAuthor()
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	id, exists := log.index.cancelledTips.Get(author)
+	if reserved := log.index.reservations[reservationKey{kind: frameTip, author: author}]; reserved != nil {
+		id, exists = reserved.id, true
+	}
+	logged, _ := log.index.recentRanks.Get(author)
+	switch kind := log.index.getRecentRank(author).kind; {
+	case !exists:
+		return id, newError(client.CodeNotFound, "this node is sending no tip with this secret")
+	case logged != rank{} || kind == frameCorrection || kind == frameRetraction:
+		return id, newError(client.CodeNotCancellable, "the tip with this secret is delivered, or has a correction or a retraction")
+	}
+	return id, nil
+}
+
 // newRecentMarkerTest returns the markerTest for the core.
 func (index *index) newRecentMarkerTest() markerTest {
 	reserved := map[marker]bool{}
@@ -99,9 +120,12 @@ func (log *Log) HandleSubmission(receipt outbox.Receipt, err error) {
 func (log *Log) HandleReceipt(receipt outbox.Receipt) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	maps.DeleteFunc(log.index.reservations, func(_ reservationKey, reserved *reservation) bool {
+	maps.DeleteFunc(log.index.reservations, func(key reservationKey, reserved *reservation) bool {
 		if reserved.id != receipt.ID {
 			return false
+		}
+		if key.kind == frameTip && receipt.State == outbox.StateCancelled {
+			log.index.cancelledTips.Set(key.author, receipt.ID)
 		}
 		reserved.state, reserved.position = receipt.State, log.index.end
 		return receipt.State == outbox.StateRefused || receipt.State == outbox.StateCancelled

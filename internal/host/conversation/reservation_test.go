@@ -190,3 +190,23 @@ func TestRestartRestoresWhatAPendingAmendmentAwaits(t *testing.T) {
 		t.Errorf("the result is %v; expected only the tip, for the retraction", amendedIDs)
 	}
 }
+
+func TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret(t *testing.T) {
+	f, secret := newFixture(t), drawSecret()
+	checkTarget := func(step string, expectedID message.ID, expectedCode client.ErrorCode) {
+		t.Helper()
+		if id, err := f.FindCancellationTarget(secret); client.GetErrorCode(err) != expectedCode || err == nil && id != expectedID {
+			t.Errorf("%s, the target is %s with error %v; expected %s or %q", step, id, err, expectedID, expectedCode)
+		}
+	}
+	checkTarget("without a tip", message.ID{}, client.CodeNotFound)
+	tip := f.submitRequest(Request{Kind: client.KindTip, Secret: &secret})
+	correction := f.submitRequest(Request{Kind: client.KindCorrection, Secret: &secret})
+	checkTarget("with a pending correction", message.ID{}, client.CodeNotCancellable)
+	f.HandleReceipt(outbox.Receipt{ID: correction.ID(), State: outbox.StateCancelled})
+	checkTarget("with a cancelled correction", tip.ID(), "")
+	f.HandleReceipt(outbox.Receipt{ID: tip.ID(), State: outbox.StateCancelled})
+	checkTarget("in a repeat", tip.ID(), "")
+	f.appendMessages(f.signFrame(secret, frameTip, 0, 9))
+	checkTarget("after another desk has sent a tip with the secret", message.ID{}, client.CodeNotCancellable)
+}

@@ -1,7 +1,7 @@
 // Sends tips and reports their outcome. Drafts and outcomes exist only in this
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
-import { APIError, fetchJSON } from './api.js';
+import { createCancelButton } from './cancellation.js';
 import { getChannelChoice, refreshChannels, requireChannelChoice, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
 import { showNewSecret } from './conversation.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
@@ -36,18 +36,6 @@ const padText = (text) => `\n\n${text}\n\n`;
 // Returns the first index at which the draft has text as whole paragraphs, or -1.
 const findInDraft = (text) => padText(getDraft().value).indexOf(padText(text));
 const hasUnconfirmedText = () => [...unconfirmedTexts].some((text) => findInDraft(text) >= 0);
-
-// The outcome changes when the submission next polls its receipt.
-function createCancelButton(id) {
-  const lateText = 'It may have left this desk already.';
-  const note = createElement('span');
-  // The button stays, because most causes pass.
-  const reportError = (error) => showText(note, ` ${error instanceof APIError ? 'Not cancelled.' : 'The cancellation is not confirmed.'} ${describeError(error, {
-    not_found: lateText, not_cancellable: error.message.includes('later') ? error.message.includes('corrections') ? 'Cancel its corrections and its retraction first.' : 'Cancel the later tips of its channel first.' : lateText,
-  })}`);
-  const onclick = (event) => isAimedClick(event) && fetchJSON('DELETE', `/v1/broadcasts/${id}`).then(() => showText(note, ''), reportError);
-  return createElement('div', {}, createElement('button', { type: 'button', className: 'cancel-tip', onclick }, 'Cancel'), note);
-}
 
 // Returns a function that sets the state of a new item in the list of outcomes.
 function addOutcome(text = '', destination = {}) {
@@ -161,7 +149,7 @@ async function sendDraft() {
       if (choice.isNew) selectOpenedChannel(choice.name, receipt);
       removeFromDraft(text);
       setState('pending', describePending(receipt), receipt);
-    }
+    } else if (!choice.name) created?.addCount(1); // Only the node knows the count of a channel.
   } catch (error) {
     if (receipt) throw error; // The tip is stored, so this is no refusal.
     created?.eraseSecret();

@@ -1,11 +1,12 @@
 // Questions, answers, corrections and retractions. A secret exists only in this page's memory, until its user dismisses it.
 
 import { fetchJSON } from './api.js';
+import { createCancelButton } from './cancellation.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showPane, showText } from './dom.js';
 import { describeError, describeInputError } from './errors.js';
 import { isAimedClick } from './pointer.js';
-import { formatChecksum, mergeCounts, parseSecret } from './secret.js';
-import { OUTCOME_LIFETIME_MS, Submission } from './submission.js';
+import { QUESTION_LABEL, formatChecksum, mergeCounts, parseSecret } from './secret.js';
+import { OUTCOME_LIFETIME_MS, Submission, cancelUnsentTip } from './submission.js';
 import { MAX_FRAMED_SIZE, SECRET_PREFIX, createTextNodes, decodePayload, describeInvisibleCharacters, describeSize, encodeText, findDisclosure } from './text.js';
 
 const MAX_REPLY_SIZE = 3072;
@@ -14,9 +15,9 @@ const TIP_CHECK_TIMEOUT_MS = 2500;
 const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(getElement);
 
 // Shows a new secret in container, and returns it with functions that erase it and that add its tip's count.
-export function showNewSecret(container, description) {
+export function showNewSecret(container, description, { isForQuestion } = {}) {
   const secret = SECRET_PREFIX + [...crypto.getRandomValues(new Uint8Array(32))].map((byte) => byte.toString(16).padStart(2, '0')).join('');
-  const suffix = createElement('code', {}, `secret_checksum ${formatChecksum(secret)}`);
+  const suffix = createElement('code', {}, `secret_checksum ${formatChecksum(secret)}${isForQuestion ? ` ${QUESTION_LABEL}` : ''}`);
   const copySecret = ({ target }) => navigator.clipboard.writeText(`${secret} ${suffix.textContent}`)
     .then(() => showText(target, 'Copied'), () => showText(target, 'Not copied: select it'));
   const copyButton = createElement('button', { type: 'button', onclick: copySecret }, 'Copy');
@@ -90,8 +91,10 @@ function trackSubmission(dialog, kind, text) {
     isClosed = true;
     moveToSidebar();
   };
-  const setState = (latest, explanation) => {
+  const setState = (latest, explanation, receipt) => {
     [state, line.textContent] = [latest, explanation];
+    // A tip can be cancelled only after its amendments.
+    if (receipt?.state === 'pending' && !receipt.has_spread) line.append(createCancelButton(receipt.id));
     if (state !== 'saving' && state !== 'pending') submissionsByDialog.get(dialog).delete(detach);
     if (!isDetached && !line.isConnected && state !== 'accepted' && state !== 'pending') moveToSidebar(); // A later outcome has replaced it.
     if (isDetached) renderItem();
@@ -135,13 +138,20 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   controls.disabled = true;
   setState('saving', 'Saving. Keep this page open.');
   outcome.scrollIntoView({ block: 'nearest' });
-  let receipt, submission, known;
+  let receipt, submission, known, isTipCancelled;
   try {
-    if (mustCheckSecret && !await checkSecret(secret)) {
+    known = counts && await mergeCounts(secret, counts);
+    // A retraction would publish a tip that has not left. Only a correction, which another desk may have sent, still needs it.
+    isTipCancelled = query.kind === 'retraction' && await cancelUnsentTip(secret);
+    if (isTipCancelled && !known.lastRevision) {
+      setState('cancelled', 'The tip had not left this desk, and is erased. Neither it nor the retraction is sent.');
+      if (isInDialog()) clearField(id);
+      return false;
+    }
+    if (mustCheckSecret && !isTipCancelled && !await checkSecret(secret)) {
       setState('refused', 'Not sent. This computer has no tip with this secret, so it may be mistyped or that of a question. If it is correct, send again.');
       return false;
     }
-    known = counts && await mergeCounts(secret, counts);
     submission = new Submission(text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision } });
     receipt = await submission.storeTip(() => {});
   } catch (error) {
@@ -158,11 +168,12 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     }
   }
   const notes = [
-    receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
+    isTipCancelled ? ' The tip had not left this desk, and is erased.' : receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
     receipt.linked_count && receipt.remaining !== null && query.kind !== 'retraction'
       && ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.`,
   ].filter(Boolean).join('');
-  setState('pending', `Pending. Treecast keeps sending it, even if you close this page.${notes}`);
+  const reportPending = (pending) => setState('pending', `Pending. Treecast keeps sending it, even if you close this page.${notes}`, pending);
+  reportPending(receipt);
   // Without a receipt, the node may have stored the message, and another desk must not give its numbers to the next one.
   const isUncounted = counts && !receipt.id && receipt.state !== 'cancelled';
   if (counts && (receipt.linked_count || isUncounted)) {
@@ -172,7 +183,7 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     showCounts(getElement(isInDialog() ? 'author-counts' : 'secrets'), secret, latest);
   }
   if (isInDialog()) dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });
-  submission.waitUntilFinal(receipt, () => {}).then((state) => {
+  submission.waitUntilFinal(receipt, reportPending).then((state) => {
     setState(state, textByState[state] + notes);
     if ((state === 'failed' || state === 'unknown') && isInDialog() && getElement(id)?.value === '') getElement(id).value = text;
   });
@@ -187,7 +198,7 @@ export function openQuestion(tip) {
   fetchJSON('GET', `/v1/messages/${tip.id}`).then(showTip, () => {}); // An amendment may have arrived since the list was loaded.
   getElement('send-question').onclick = async () => {
     const created = getElement('accepts-answer').checked
-      ? showNewSecret(getElement('question-secrets'), 'Enter it under “Use a secret” to read the answer.') : undefined;
+      ? showNewSecret(getElement('question-secrets'), 'Enter it under “Use a secret” to read the answer.', { isForQuestion: true }) : undefined;
     const query = { kind: 'question', to: tip.id, signed: getElement('is-signed').checked };
     if (!await sendText(questionDialog, 'question', { query, secret: created?.secret })) created?.eraseSecret();
   };
@@ -220,8 +231,9 @@ async function checkSecret(secret) {
 }
 
 function sendAsAuthor(kind, to) {
-  const { secret, isRetracted, hasChecksum, ...counts } = readSecret();
-  if (isRetracted && !to) showOutcome(getElement('author-outcome'), 'Not sent. The tip is retracted already.');
+  const { secret, isRetracted, isForQuestion, hasChecksum, ...counts } = readSecret();
+  if (isForQuestion) showOutcome(getElement('author-outcome'), 'Not sent. This is the secret of a question, which only reads its answers.');
+  else if (isRetracted && !to) showOutcome(getElement('author-outcome'), 'Not sent. The tip is retracted already.');
   else if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, counts, query: { kind, to }, mustCheckSecret: !to && !hasChecksum });
 }
 

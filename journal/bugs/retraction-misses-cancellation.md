@@ -1,0 +1,18 @@
+# A retraction published a tip that it could have cancelled
+
+**Found.** By independent tests of the clients: three cases from reading, and two on real processes.
+
+**Symptom.** A tip was still queued or deferred, and its retraction was sent after it. That happened in the web inbox, if the secret's file lacked `tip_id` or recorded a cancelled correction,
+if another token had sent the tip, and if the cancellation got no answer. In the last case the reason could also be published without its tip.
+
+**Cause.** Only `retract` tried a cancellation, once, by an ID in the caller's namespace, and took almost every error for "the tip has left".
+
+**Fix.** The node knows the author key of each pending tip, so `DELETE /v1/broadcasts` cancels by the secret, with any token that may send. Both clients repeat that request until it is decided,
+and retract only after `not_found` or `not_cancellable`. The node remembers cancelled tips in memory, so that a repeat gets the same answer.
+
+**Rejected.** Cancelling within the submission of a retraction: released programs expect the receipt of a broadcast.
+
+**Cost.** One more request for each retraction. If the file records a correction that the desk does not know, the tip is cancelled and the retraction is still sent, because another desk may have published that correction.
+So is the retraction of a cancelled tip whose receipt is gone.
+
+**Test.** `TestRetractCancelsAnUnsentTip`, `TestInboxRetractionCancelsAnUnsentTip`, `TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret`.

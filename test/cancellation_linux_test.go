@@ -1,0 +1,140 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"treecast/client"
+	"treecast/internal/host/devnet"
+)
+
+// callConcurrently calls call for each index below count, from a few goroutines.
+func callConcurrently(count int, call func(index int)) {
+	const workerCount = 8
+	var workers sync.WaitGroup
+	for first := range workerCount {
+		workers.Go(func() {
+			for index := first; index < count; index += workerCount {
+				call(index)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func formatFiller(index int) string { return fmt.Sprint("filler ", index) }
+
+// fillQueue stores tips that keep later ones at desk for about 100 s. They share the outbox's writes, so that a slow disk cannot keep the queue short.
+func fillQueue(ctx context.Context, t *testing.T, desk devnet.Node) []client.Receipt {
+	t.Helper()
+	const tipCount = 192
+	receipts, errs := make([]client.Receipt, tipCount), make([]error, tipCount)
+	callConcurrently(tipCount, func(index int) {
+		receipts[index], errs[index] = submitUntilAdmitted(ctx, desk, newTip("", formatFiller(index)), 0)
+	})
+	checkNoError(t, errors.Join(errs...))
+	return receipts
+}
+
+// cancelFillers takes the result of fillQueue, and adds the tips that have left desk to the set.
+func (expected payloadSet) cancelFillers(ctx context.Context, t *testing.T, desk devnet.Node, fillers []client.Receipt) {
+	t.Helper()
+	errs := make([]error, len(fillers))
+	callConcurrently(len(fillers), func(index int) { _, errs[index] = desk.Client.CancelBroadcast(ctx, fillers[index].ID) })
+	for index, err := range errs {
+		if client.GetErrorCode(err) == client.CodeNotCancellable {
+			expected[fillers[index].ID] = formatFiller(index)
+		} else {
+			checkNoError(t, err)
+		}
+	}
+}
+
+func TestRetractCancelsAnUnsentTip(t *testing.T) {
+	ctx := startParallelTest(t)
+	desk, directory := startCluster(ctx, t, 5).Nodes[4], t.TempDir()
+	proxy := startAPIProxy(t, desk)
+	colleague, err := desk.Client.CreateToken(ctx, "colleague", client.ScopeSend)
+	checkNoError(t, err)
+	fillQueue(ctx, t, desk)
+	// runRetraction stores a tip through submitter, and retracts it with a file that has only its secret and suffix.
+	runRetraction := func(submitter *client.Client, secret client.Secret, suffix string) (tipID, output string) {
+		tip, err := submitter.StoreSubmission(ctx, client.Submission{Payload: []byte(conversationTip), Secret: secret})
+		path := filepath.Join(directory, tip.ID)
+		checkNoError(t, errors.Join(err, os.WriteFile(path, []byte(string(secret)+"\n"+strings.ReplaceAll(suffix, "ID", tip.ID)), 0o600)))
+		command := exec.CommandContext(ctx, "treecast", "retract", "--timeout", "0s", "--secret-file", path, "A reason.")
+		command.Env = append(os.Environ(), "TREECAST_TOKEN="+desk.Config.APIToken, "TREECAST_API_ADDRESS="+strings.TrimPrefix(proxy.url, "http://"))
+		command.Stderr = t.Output()
+		stdout, _ := command.Output()
+		if receipt, err := submitter.GetReceipt(ctx, tip.ID); receipt.State != client.StateCancelled {
+			t.Errorf("with the file's suffix %q, the tip is %s with error %v; expected cancelled", suffix, receipt.State, err)
+		}
+		return tip.ID, string(stdout)
+	}
+	checkOnlyCancellation := func(description string, submitter *client.Client, suffix string) {
+		if tipID, output := runRetraction(submitter, client.NewSecret(), suffix); output != "cancelled "+tipID+"\n" {
+			t.Errorf("%s, retract printed %q; expected only the cancellation", description, output)
+		}
+	}
+	checkOnlyCancellation("without tip_id", desk.Client, "")
+	checkOnlyCancellation("for another token's tip", client.New(desk.Config.APIURL(), colleague.Token), "tip_id ID")
+	if _, output := runRetraction(desk.Client, client.NewSecret(), "tip_id ID linked_count 2 last_revision 1"); !strings.HasPrefix(output, "pending") {
+		t.Errorf("after a correction at another desk, retract printed %q; expected a retraction", output)
+	}
+
+	var requestCount atomic.Int32
+	proxy.setInterceptor("DELETE", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		switch requestCount.Add(1) {
+		case 1:
+			dropRequest(writer, request, node)
+		case 2:
+			dropResponse(writer, request, node)
+		default:
+			node.ServeHTTP(writer, request)
+		}
+	})
+	checkOnlyCancellation("after a lost request and a lost response", desk.Client, "")
+}
+
+func TestInboxRetractionCancelsAnUnsentTip(t *testing.T) {
+	f, secret := startSendingTest(t), client.NewSecret()
+	f.activateControl("#use-secret")
+	f.fillField("#secret", string(secret))
+	f.activateControl("#retract")
+	fillQueue(f.testCtx, t, f.desk)
+	tip, err := f.desk.Client.StoreSubmission(f.testCtx, client.Submission{Payload: []byte(conversationTip), Secret: secret})
+	checkNoError(t, err)
+	f.activateControl("#confirm-retraction")
+	f.waitForTexts("#author-outcome", "an outcome", func(texts []string) bool { return len(texts) > 0 && !strings.HasPrefix(texts[0], "Saving") })
+	receipt, err := f.desk.Client.GetReceipt(f.testCtx, tip.ID)
+	if outcome := f.readTexts("#author-outcome")[0]; receipt.State != client.StateCancelled || !strings.Contains(outcome, "Neither it nor the retraction is sent") {
+		t.Errorf("the tip is %s with error %v, and the page says %q; expected only a cancellation", receipt.State, err, outcome)
+	}
+}
+
+func TestInboxCancelsACorrectionAndThenItsTip(t *testing.T) {
+	f := startSendingTest(t)
+	f.toggleCheckbox("#accepts-replies")
+	fillQueue(f.testCtx, t, f.desk)
+	f.sendText(conversationTip)
+	f.waitForText("#outcomes", "Pending")
+	secret := f.takeSecret()
+	f.activateControl("#use-secret")
+	f.fillField("#secret", secret)
+	f.fillField("#author-text", conversationCorrection)
+	f.activateControl("#correct")
+	f.activateControl("#author-outcome .cancel-tip")
+	f.waitForText("#author-outcome", "It was cancelled")
+	f.activateControl("#author-dialog .close-dialog")
+	f.activateControl("#outcomes .cancel-tip")
+	f.waitForText("#outcomes", "Cancelled. The tip has not left this desk")
+}
