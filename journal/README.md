@@ -83,6 +83,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Earlier measurements of a node's cost](earlier-costs.md)
 - [Surviving a flash crowd without slowing a normal day](overload-control.md)
 - [50,000 nodes on real machines](real-machine-scale.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The first release on real machines](first-release-on-real-machines.md)
 
 ## Desks, readers and the operator

@@ -73,7 +73,7 @@ A Poisson model in which 4% of the trees fail gives these shares of tips that ne
 
 So 8,000 members are the fewest that can meet the target, and they need 160 hosts.
 
-**That run was far worse than the one with 2,000, and broke P1 and P5.** It had commit 67c5a0ff, and `docs/scale.md` has its figures. The median host was only 58% busy, but 10% of all cells were late,
+**That run was far worse than the one with 2,000, and broke P1 and P5.** It had commit 67c5a0ff. The p50 was 23 s and the p99 119 s, 75 tips stayed pending, and 17 returning nodes had not caught up. The median host was only 58% busy, but 10% of all cells were late,
 and hop success stayed between 0.7 and 0.9 under load. Single datagrams to an idle host gained only 5 to 40 ms at the median. The density test had 27 hosts, and so again overestimated a large run.
 
 **Question.** Is that collapse the protocol's, or that of tunnels which carry 43,000 packets a second to 160 other hosts? If it is the tunnels', it ends with 20 members per host.

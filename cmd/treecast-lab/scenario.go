@@ -19,12 +19,13 @@ var errBrokenPromise = errors.New("a promise was broken")
 // scenarioFlags are the arguments that sim and run share.
 type scenarioFlags struct {
 	behaviorFlags
-	Scenario  string  `arg:"" help:"Scenario file (TOML)."`
-	Peers     *int    `placeholder:"N" help:"Number of peers, instead of the scenario's."`
-	Seed      *uint64 `placeholder:"S" help:"Seed, instead of the scenario's."`
-	Fanout    string  `placeholder:"LIST" help:"Tree shape, such as 2,1,1,1,2,2, instead of the scenario's."`
-	Report    string  `placeholder:"FILE" help:"Write the JSON report to this file."`
-	ExportDir string  `placeholder:"DIR" help:"Write the adversary's observations and the truth to this directory."`
+	Scenario   string  `arg:"" help:"Scenario file (TOML)."`
+	Peers      *int    `placeholder:"N" help:"Number of peers, instead of the scenario's."`
+	Seed       *uint64 `placeholder:"S" help:"Seed, instead of the scenario's."`
+	Fanout     string  `placeholder:"LIST" help:"Tree shape, such as 2,1,1,1,2,2, instead of the scenario's."`
+	Report     string  `placeholder:"FILE" help:"Write the JSON report to this file."`
+	Milestones string  `placeholder:"FILE" help:"Write the times at which each broadcast passed each phase to this file (CSV)."`
+	ExportDir  string  `placeholder:"DIR" help:"Write the adversary's observations and the truth to this directory."`
 }
 
 // loadPlan reads the scenario, applies the flags and expands it.
@@ -47,10 +48,10 @@ func (flags *scenarioFlags) loadPlan() (*scenario.Plan, error) {
 	if probability := loaded.Adversary.Probability; !(probability >= 0 && probability <= 1) {
 		return nil, fmt.Errorf("--behavior-probability is %v; expected 0 to 1", probability)
 	}
-	if flags.Report != "" {
-		// A bad path must not be discovered only after a long run.
-		if err := os.MkdirAll(filepath.Dir(flags.Report), 0o750); err != nil {
-			return nil, fmt.Errorf("create the directory of --report: %w", err)
+	// A bad path must not be discovered only after a long run.
+	for flag, path := range map[string]string{"--report": flags.Report, "--milestones": flags.Milestones} {
+		if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+			return nil, fmt.Errorf("create the directory of %s: %w", flag, err)
 		}
 	}
 	if flags.ExportDir != "" {
@@ -78,6 +79,9 @@ func (flags *scenarioFlags) publishOutcome(report *checker.Report, outcome *expe
 func (flags *scenarioFlags) publishReport(report *checker.Report) error {
 	fmt.Print(report.FormatSummary())
 	err := writeReport(flags.Report, report)
+	if flags.Milestones != "" {
+		err = errors.Join(err, os.WriteFile(flags.Milestones, []byte(report.FormatMilestones()), 0o600))
+	}
 	if len(report.Violations) > 0 {
 		return errors.Join(err, errBrokenPromise)
 	}

@@ -12,6 +12,11 @@ import (
 
 // checkLatencyAmongDroppers returns an error if the p99 exceeds 35 s under the tree of large networks. Tips start after a minute of drops.
 func checkLatencyAmongDroppers(t *testing.T, keys string) error {
+	return checkLatency(t, keys+"\nnetwork = {round_trip_ms = [30, 160]}")
+}
+
+// checkLatency is checkLatencyAmongDroppers for keys that include the network.
+func checkLatency(t *testing.T, keys string) error {
 	const maxSeconds = 35
 	plan := scenariotest.ParsePlan(t, keys+`
 		peers = 60
@@ -19,7 +24,6 @@ func checkLatencyAmongDroppers(t *testing.T, keys string) error {
 		large_network_rules = true
 		drain_limit_s = 900
 		allow_pending = true
-		network = {round_trip_ms = [30, 160]}
 		offline = {share = 0.1}
 		phase = [{duration_s = 60}, {duration_s = 10, burst_share = 0.6, burst_window_s = 10, payload_size = 8}]
 		[parameters]
@@ -70,4 +74,12 @@ func TestDroppersDelayNoTipWithoutAMonitor(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "droppers-delay-tips-without-a-monitor",
 		checkLatencyAmongDroppers(t, "no_directory = true\n"+`adversary = {share = 0.2, behavior = "drop"}`))
+}
+
+// With this jitter, a quarter of the cells arrive after their slot.
+func TestCongestionDelaysNoTip(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "late-cells-stall-trees", checkLatency(t, `
+		adversary = {share = 0.2, behavior = "drop"}
+		network = {round_trip_ms = [30, 160], jitter_ms = 180}`))
 }

@@ -44,6 +44,7 @@ type PhaseReport struct {
 func (checker *Checker) addService(report *Report, reaches []reach, end time.Duration) {
 	report.Outcomes, report.Service = checker.measureService(0, len(reaches), reaches, end)
 	report.LatencyGroups = checker.listLatencyGroups(reaches, end)
+	report.milestones = checker.listMilestones(reaches, end)
 	plan := checker.plan
 	var from time.Duration
 	first := 0

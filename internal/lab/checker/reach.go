@@ -29,6 +29,7 @@ type reach struct {
 	isSubstituted bool
 	// reachedAt is when ReachPercent of them had delivered, or forever.
 	reachedAt time.Duration
+	spread    spread
 }
 
 // forEachInParallel calls work for each index below count, on all cores. Each
@@ -98,7 +99,7 @@ func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *
 			delays, result.isSubstituted = checker.listSubstituteDelays(first+offset, spans[offset]), true
 		}
 		result.countedCount, result.missedCount = len(delays), len(delays)-countUpTo(delays, neverDelivered-1)
-		result.reachedAt = forever
+		result.reachedAt, result.spread = forever, checker.computeSpread(first+offset, delays)
 		if requiredCount := max(1, countRequired(len(delays))); len(delays)-result.missedCount >= requiredCount {
 			result.reachedAt = checker.toTime(first+offset, findSmallest(delays, requiredCount))
 		}

@@ -137,6 +137,7 @@ type Report struct {
 
 	// rootCellCount is Measurements.MaxSenderCopies.
 	rootCellCount int
+	milestones    []milestones
 }
 
 // BuildReport checks the record against every promise but P4, which
