@@ -39,13 +39,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 - `crash_time` ignores the second check of large networks, by reading.
 - Three kept schedules [pass under their mutation](../docs/fault-testing.md).
 
-## The clients and the web inbox
-
-From reading:
-
-- After the upgrade, `correct` is accepted for a tip whose retraction the previous release's retention had removed.
-- If `inbox/history` cannot be saved, a restart changes the order under an open search. Gap entries move above the history that they belong to, and a reordered search can return `limit` + 1 entries.
-
 ## From the independent tests of 25a6ab51 and its fixes
 
 From reading, unless a run is named:

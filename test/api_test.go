@@ -189,6 +189,9 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 	api.checkResponse(ctx, "POST /v1/broadcasts?timeout=0s&kind=question&signed=true&to="+receipt.ID, "question", 202)
 	api.checkResponse(ctx, "POST /v1/broadcasts?kind=retraction", "", 201)
 	api.checkResponse(ctx, "GET /v1/replies", "", 200)
+	tip, err := node.Client.GetMessage(ctx, receipt.ID)
+	checkNoError(t, err)
+	api.checkResponse(ctx, "GET /v1/authors/"+tip.AuthorKey, "", 200)
 	api.checkResponse(ctx, "GET /v1/messages", "", 200)
 	api.checkResponse(ctx, "POST /v1/tokens?name=a&scope=read,send", "", 201)
 	for _, requestLine := range []string{"GET /v1/tokens", "DELETE /v1/token-channels", "DELETE /v1/tokens/a"} {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/messagetest"
 )
 
@@ -117,6 +119,32 @@ func TestInboxCarriesTheCountsOfASecret(t *testing.T) {
 	if actual := query.Load().(string); !strings.Contains(actual, "linked_count=2&last_revision=7") {
 		t.Errorf("the second correction has the parameters %s", actual)
 	}
+}
+
+func TestInboxGivesTheCorrectionOfAnotherPageANewRevision(t *testing.T) {
+	f, secretText := startSendingTest(t), appendChecksum(client.NewSecret())+" linked_count 1"
+	// The desk lacks the earlier corrections, and so continues from last_revision.
+	f.proxy.setInterceptor("POST /v1/broadcasts", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		lastRevision, _ := strconv.Atoi(request.URL.Query().Get("last_revision"))
+		fmt.Fprintf(writer, `{"id":"a","state":"accepted","linked_count":2,"revision":%d,"remaining":1}`, lastRevision+1)
+	})
+	var lines []string
+	for _, tab := range []*browser{f.browser, startBrowser(f.testCtx, t)} {
+		if tab != f.browser {
+			tab.openInboxThrough(f.proxy, f.desk)
+		}
+		tab.activateControl("#use-secret")
+		tab.fillField("#secret", secretText)
+		tab.fillField("#author-text", "text")
+		tab.activateControl("#correct")
+		tab.waitForText("#author-counts", "last_revision")
+		lines = append(lines, tab.readTexts("#author-counts code")...)
+	}
+	var violation error
+	if lines[0] == lines[1] {
+		violation = fmt.Errorf("both corrections have %s", lines[0])
+	}
+	knownbug.ExpectFailure(t, "inbox-discards-secret-counts", violation)
 }
 
 func TestInboxReportsTheOutcomeOfAClosedDialog(t *testing.T) {
@@ -362,4 +390,49 @@ func TestInboxPagesThePinsOfASearch(t *testing.T) {
 // appendChecksum returns a text with which the page sends at once, although the node has no tip with secret.
 func appendChecksum(secret client.Secret) string {
 	return fmt.Sprintf("%s secret_checksum %08x", secret, crc32.ChecksumIEEE([]byte(secret)))
+}
+
+func TestInboxWarnsOfADraftedQuestionAtAReload(t *testing.T) {
+	f := startSendingTest(t)
+	_, err := f.desk.Client.Broadcast(f.testCtx, client.Submission{Secret: client.NewSecret(), Payload: []byte(conversationTip)})
+	checkNoError(t, err)
+	f.activateControl(".tip .reply")
+	for _, draft := range []string{"", conversationQuestion} {
+		f.fillField("#question", draft)
+		if isWarned := !evaluateScript[bool](f.browser, `dispatchEvent(new Event('beforeunload', {cancelable: true}))`); isWarned != (draft != "") {
+			t.Errorf("with the draft %q, a reload asks the user: %t", draft, isWarned)
+		}
+	}
+}
+
+func TestInboxShowsAGapOnceRetentionRemovesANewMatch(t *testing.T) {
+	f := startReadingTest(t)
+	checkNoError(t, f.desk.Client.PutWatch(f.ctx, "ports", "port"))
+	f.appendTips("port 1", "port 2")
+	f.openPage()
+	f.waitForText("#watches .count", "2 new")
+	f.log.SetProgress(&inbox.Progress{LogEnd: f.log.End()}, true)
+	f.log.SetRetention(clock.Network(time.Now().Add(48*time.Hour).UnixNano()), f.log.End())
+	f.waitForText("#watches .count", "2 new, gap")
+}
+
+func TestInboxNamesTheCancellationThatEndedAChannel(t *testing.T) {
+	f := startSendingTest(t)
+	f.chooseNewChannel("story")
+	fillQueue(f.testCtx, t, f.desk)
+	f.sendText(conversationTip)
+	f.activateControl(".cancel-tip")
+	f.waitForText("#outcomes", "Cancelled.")
+	f.waitForText("#channel-hint", "cancelled tip")
+}
+
+func TestInboxUpdatesThePinCountThatAnotherPageHasChanged(t *testing.T) {
+	f := startReadingTest(t)
+	f.appendTips("a tip")
+	f.openPage()
+	other := f.openWindow()
+	other.activateControl("[data-action=pin]")
+	other.waitForText("#pin-count", "1")
+	evaluateScript[bool](f.browser, `dispatchEvent(new Event('focus'))`)
+	f.waitForText("#pin-count", "1")
 }

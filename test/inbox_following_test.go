@@ -10,6 +10,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"treecast/client"
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
@@ -95,4 +96,42 @@ func TestInboxAtAWaitingNodeAnnouncesTheGapsOfItsStart(t *testing.T) {
 	f.log.AppendGap(inbox.Gap{Until: now}, now)
 	f.proxy.removeInterceptor()
 	f.waitForText("#gap-notice", "may not have reached this computer")
+}
+
+func TestInboxMarksAListedTipThatTheLogHasDropped(t *testing.T) {
+	f, secret := startSendingTest(t), client.NewSecret()
+	tip, err := f.desk.Client.Broadcast(f.testCtx, client.Submission{Secret: secret, Payload: []byte("a tip")})
+	checkNoError(t, err)
+	f.waitForText("#tips", "a tip")
+	f.activateControl("#pause")
+	f.proxy.setInterceptor("GET /v1/messages/"+tip.ID, func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
+	})
+	for _, kind := range []client.Kind{client.KindCorrection, client.KindRetraction} {
+		_, err = f.desk.Client.Broadcast(f.testCtx, client.Submission{Kind: kind, Secret: secret, Payload: []byte("the " + kind)})
+		checkNoError(t, err)
+		f.waitForText(".tip[data-id='"+tip.ID+"'] .amendment", "by its sender:the "+string(kind))
+	}
+}
+
+func TestInboxReloadsAListWhoseOrderTheNodeHasLost(t *testing.T) {
+	f := startReadingTest(t)
+	f.appendTips("a tip")
+	status, err := f.desk.Client.GetStatus(f.ctx)
+	checkNoError(t, err)
+	// Until the first search, the status has a history that the log lacks.
+	var searchCount atomic.Int32
+	f.proxy.setInterceptor("GET /v1/", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		if request.URL.Path == "/v1/messages/search" {
+			searchCount.Add(1)
+		} else if request.URL.Path == "/v1/status" && searchCount.Load() == 0 {
+			fmt.Fprintf(writer, `{"end_cursor":%q,"history_cursor":%[1]q,"catching_up":true,"warnings":[]}`, status.EndCursor)
+			return
+		}
+		node.ServeHTTP(writer, request)
+	})
+	f.openPage()
+	if f.waitForTips("a tip"); searchCount.Load() < 2 {
+		t.Error("the page shows the result of a search in the lost order")
+	}
 }

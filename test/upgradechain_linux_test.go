@@ -3,11 +3,17 @@ package test
 import (
 	"context"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"treecast/client"
+	"treecast/internal/host/store"
 )
 
 // TestUpgradeWithCheckpoints upgrades a network of a release that has checkpoints, one host at a time.
@@ -21,7 +27,34 @@ func TestUpgradeWithCheckpoints(t *testing.T) {
 		"Devnet":        func(t *testing.T) { checkDevnetUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500)) },
 		"OperatorFirst": func(t *testing.T) { checkChainUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500), true) },
 		"OperatorLast":  func(t *testing.T) { checkChainUpgrade(t, newSegment(ctx, t, ipv4Prefix, 1500), false) },
+		"CursorFile":    func(t *testing.T) { checkCursorFileUpgrade(ctx, t) },
 	})
+}
+
+// checkCursorFileUpgrade continues a feed with the files that the earlier release's forward has written.
+func checkCursorFileUpgrade(ctx context.Context, t *testing.T) {
+	desk, secret, cursorPath, keys := startCluster(ctx, t, 4).Nodes[3], client.NewSecret(), filepath.Join(t.TempDir(), "cursor"), make(chan string, 8)
+	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { keys <- request.Header.Get("Idempotency-Key") }))
+	defer webhook.Close()
+	// Only the file of author keys selects the retraction, which the second query does not match.
+	for _, step := range []struct {
+		executable, query string
+		kind              client.Kind
+	}{{*previousRelease, "port", client.KindTip}, {"treecast", "other", client.KindRetraction}} {
+		receipt, err := desk.Client.Broadcast(ctx, client.Submission{Kind: step.kind, Secret: secret, Payload: []byte("port")})
+		checkNoError(t, err)
+		command := exec.CommandContext(ctx, step.executable, "forward", "--config", desk.ConfigFile, "--url", webhook.URL, "--cursor-file", cursorPath, "--match", step.query)
+		checkNoError(t, command.Start())
+		waitUntil(ctx, t, "the cursor file has passed the "+string(step.kind), func() bool {
+			entry, err := desk.Client.GetMessage(ctx, receipt.ID)
+			content, _ := os.ReadFile(cursorPath)
+			return err == nil && store.CompareCursors(strings.TrimSpace(string(content)), entry.Cursor) >= 0
+		})
+		checkNoError(t, command.Process.Kill())
+		if _ = command.Wait(); len(keys) != 1 || <-keys != receipt.ID {
+			t.Fatalf("the webhook did not get exactly the %s", step.kind)
+		}
+	}
 }
 
 func checkChainUpgrade(t *testing.T, segment *segment, isOperatorFirst bool) {

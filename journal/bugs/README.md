@@ -253,7 +253,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The inbox said "Not sent" for a delivered tip](inbox-denies-delivered-tip.md)
 - [The inbox said "No tips yet" although it had muted ones](inbox-denies-muted-tips.md)
 - [A closed dialog hid a failure, or denied a sent answer](inbox-dialog-loses-outcome.md)
-- [The inbox exceeded a tip's limit, and repeated a revision](inbox-discards-secret-counts.md)
+- [Open: the inbox can exceed a tip's limit, and repeat a revision](inbox-discards-secret-counts.md)
 - [The inbox discarded an answer's draft, and the text of a failed amendment](inbox-discards-texts-of-replies.md)
 - [A double click erased a secret, cancelled a tip or skipped a confirmation](inbox-double-click-hits-other-control.md)
 - ["Edit again" put a tip into whichever channel was selected](inbox-edit-again-changes-channel.md)
@@ -338,6 +338,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A relay with a lost host's longer roster could not return with a new key](longer-lost-roster-blocks-new-key.md)
 - [A relay with a lost host's longer roster ignored all updates](longer-lost-roster-strands-relay.md)
 - [`send` gave up on an accepted tip](lost-acceptance-becomes-unknown.md)
+- [A restart could change the order under an open search](lost-history-reorders-search.md)
 - [Relays that had lost their logs never became ready](lost-logs-block-the-gap-vote.md)
 - [A tip whose two repeats were lost stayed pending for good](lost-repeats-strand-tip.md)
 - [Lost reports counted as failed hops](lost-reports-lower-hop-success.md)
@@ -385,6 +386,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)
 - [New relays formed a second network if one old relay was cut off with the directory node](one-neighbor-counts-as-spread.md)
 - [One neighbor could name the sender of a series of single tips](one-neighbor-names-series.md)
+- [An open list never marked a tip that was retracted after retention had removed it](open-page-misses-retraction.md)
 - [Behind a router, the operator's tools took their own node for lost](operator-cannot-reach-own-node.md)
 - [The operator's node refused signed questions](operator-cannot-sign-questions.md)
 - [The operator's clock dated an epoch and its gap](operator-clock-dates-epoch.md)
@@ -702,6 +704,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After the upgrade, an override of the first release blocked every roster](upgrade-blocks-publication.md)
 - [After the upgrade, one stored query disabled all watches](upgrade-disables-all-watches.md)
 - [After an upgrade on a full disk, the outbox did not fit its reserve](upgrade-exceeds-erasure-reserve.md)
+- [Open: a tip that the previous release has retracted can be corrected](upgrade-forgets-retraction.md)
 - [After the upgrade, the service signed parameters that break P4 in its own model](upgrade-keeps-unsafe-overrides.md)
 - [After an upgrade, one relay released a roster to new relays](upgrade-lacks-relay-count.md)
 - [A desk that runs only while it sends is named (open)](uptime-names-sender.md)

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"treecast/client"
 	"treecast/internal/core/outbox"
@@ -15,6 +16,8 @@ import (
 
 // defaultRetractionText keeps every payload non-empty, and explains a retraction to a client that ignores its kind.
 const defaultRetractionText = "The sender has retracted a tip."
+
+const authorPathPrefix = "/v1/authors/"
 
 // parameterNamesByKind lists the parameters of a submission, besides kind, lookup and timeout.
 var parameterNamesByKind = map[client.Kind][]string{
@@ -128,6 +131,18 @@ func (handler *handler) serveTipCancellation(writer http.ResponseWriter, request
 	receipt, err := handler.backend.Backend.CancelBroadcast(request.Context(), id)
 	if err == nil {
 		writeJSON(writer, http.StatusOK, convertReceipt(receipt))
+	}
+	return err
+}
+
+func (handler *handler) serveTipStatus(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
+	author, err := message.ParseID(strings.TrimPrefix(request.URL.Path, authorPathPrefix)) // Both have 32 bytes.
+	if err != nil {
+		return newError(client.CodeInvalidRequest, "the author key is malformed; expected %d hexadecimal digits", 2*len(author))
+	}
+	annotation, err := handler.backend.GetConversationLog().FindStatus(author)
+	if err == nil {
+		writeJSON(writer, http.StatusOK, annotation)
 	}
 	return err
 }

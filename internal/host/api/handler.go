@@ -73,11 +73,12 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSend, nil, handler.serveReceipt},
 		{http.MethodDelete, receiptPathPrefix + "{id}", accessSend, nil, handler.serveCancellation},
 		{http.MethodGet, "/v1/replies", accessRead, []string{"after"}, handler.serveReplies},
+		{http.MethodGet, authorPathPrefix + "{key}", accessRead, nil, handler.serveTipStatus},
 		{http.MethodGet, "/v1/channels", accessSend, nil, handler.serveChannelList},
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSend, nil, handler.serveChannelClosure},
 		{http.MethodGet, "/v1/messages", accessRead, appendFilterParameters("after", "limit", "until", "gaps_only"), handler.servePage},
 		{http.MethodGet, streamPath, accessRead, append(appendFilterParameters("after"), "all_amendments", "lastEventId"), handler.serveStream},
-		{http.MethodGet, "/v1/messages/search", accessRead, appendFilterParameters("until", "reorder_until", "limit"), handler.serveSearch},
+		{http.MethodGet, "/v1/messages/search", accessRead, appendFilterParameters("until", "reorder_until", "history_cursor", "limit"), handler.serveSearch},
 		{http.MethodGet, messagePathPrefix + "{id}", accessRead, nil, handler.serveMessage},
 		{http.MethodGet, "/v1/pins", accessRead, []string{"match"}, handler.servePinList},
 		{http.MethodPut, pinPathPrefix + "{id}", accessCurate, nil, handler.servePinCreation},
@@ -195,7 +196,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 
 type responseBody interface {
 	client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
-		client.NamedToken | client.TokenList | client.ReplyList | *client.Error | struct{}
+		client.NamedToken | client.TokenList | client.ReplyList | client.Annotation | *client.Error | struct{}
 }
 
 func writeJSON[Body responseBody](writer http.ResponseWriter, statusCode int, body Body) {

@@ -40,6 +40,7 @@ type LogReader interface {
 	WaitForEntries(ctx context.Context, after string) error
 	EndCursor() string
 	HistoryCursor() string
+	CheckHistoryCursor(cursor string) error
 	// OutboxGeneration identifies the history of the outbox beside the log.
 	OutboxGeneration() uint64
 }

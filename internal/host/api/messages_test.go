@@ -132,6 +132,7 @@ type repeatingLog []store.Entry
 
 func (log repeatingLog) ReadEntries(string, int) ([]store.Entry, string, error) { return log, "c", nil }
 func (log repeatingLog) EndCursor() string                                      { return "c" }
+func (log repeatingLog) CheckHistoryCursor(string) error                        { return nil }
 func (log repeatingLog) HistoryCursor() string                                  { return "" }
 func (log repeatingLog) OutboxGeneration() uint64                               { return 0 }
 func (log repeatingLog) SearchEntries(context.Context, store.Search) (string, uint64, error) {

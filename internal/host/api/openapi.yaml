@@ -101,6 +101,24 @@ paths:
                   missing_until: {type: string, format: date-time, description: Present if the log may lack replies from before this time.}
                   is_tip_unknown: {type: boolean, description: "Present if the node has no tip with this secret, which may be mistyped or that of a question."}
         default: {$ref: "#/components/responses/Error"}
+  /v1/authors/{key}:
+    get:
+      operationId: getTipStatus
+      summary: Get the status of the tip that has this author_key, even if the log has dropped it
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+      responses:
+        "200":
+          description: The fields of the tip's entry. Both are absent if the node has no amendment of it.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                properties:
+                  status: {$ref: "#/components/schemas/Entry/properties/status"}
+                  amendment: {$ref: "#/components/schemas/Entry/properties/amendment"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/channels:
     get:
       operationId: listChannels
@@ -187,6 +205,7 @@ paths:
       parameters:
         - {name: until, in: query, schema: {type: string}, description: The cursor of the newest entry to consider. By default the end of the log.}
         - {name: reorder_until, in: query, schema: {type: string}, description: "The end_cursor of a status, the same in each request of a search. Lists what a catch-up has fetched after the newer entries that arrived meanwhile."}
+        - {name: history_cursor, in: query, schema: {type: string}, description: "That of the same status. The answer is then unknown_cursor if a restart has changed the order, after which the search would miss entries."}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "At most 1,000. Skipped gaps count as one, and with reorder_until a final retention gap can exceed the limit."}
         - $ref: "#/components/parameters/Match"
         - $ref: "#/components/parameters/Text"
@@ -447,7 +466,7 @@ components:
       type: array
       items: {type: string, enum: [read, send, curate, metrics]}
       description: >-
-        What a named token may use. read: GET of messages, replies, pins, watches and the status, and login codes. send: broadcasts,
+        What a named token may use. read: GET of messages, authors, replies, pins, watches and the status, and login codes. send: broadcasts,
         channels and the status. curate: changes of pins and watches. metrics: /metrics.
     NamedToken:
       type: object

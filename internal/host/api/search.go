@@ -32,6 +32,9 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	if err := handler.log.CheckHistoryCursor(query.Get("history_cursor")); err != nil {
+		return err
+	}
 	filter.omitsUnknownTips = true
 	var encoder entryEncoder
 	var results searchResults

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/testutil/apitest"
+	"treecast/internal/testutil/knownbug"
 )
 
 func FuzzSecretFile(f *testing.F) {
@@ -177,4 +179,24 @@ func TestTipWithAnUnknownOutcomeHasItsCount(t *testing.T) {
 			t.Errorf("%q exited with %d, and the file has the count %d with error %v; expected %d", flags, code, file.linkedCount, err, expected)
 		}
 	}
+}
+
+func TestTipThatThePreviousReleaseRetractedTakesNoCorrection(t *testing.T) {
+	query, path := startUndecidedNode(t, "0123456789abcdef"), filepath.Join(t.TempDir(), "secret")
+	// isSubmitted reports whether correct submits a new broadcast with the file that the previous release has after a retraction, and suffix.
+	isSubmitted := func(suffix string) bool {
+		if err := os.WriteFile(path, []byte(string(client.NewSecret())+"\n\nlinked_count 1\n\nlinked_count 2\nlast_revision 1\n"+suffix), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		Run([]string{"correct", "--secret-file", path, "text"})
+		return !strings.Contains(query.Load().(string), "lookup=true")
+	}
+	if isSubmitted("tip_status retracted\n") {
+		t.Error("the correction is submitted after the upgrade step")
+	}
+	var violation error
+	if isSubmitted("") {
+		violation = errors.New("the correction is submitted to a desk that has lost the retraction")
+	}
+	knownbug.ExpectFailure(t, "upgrade-forgets-retraction", violation)
 }

@@ -125,6 +125,28 @@ func (log *Log) findAmendment(author authorKey) (latest *framedEntry, highest ra
 	return latest, highest, cmp.Or(err, archiveErr, kept.amendmentErr)
 }
 
+// findStatus returns the status of author's tip, and the amendment that causes it.
+func (log *Log) findStatus(author authorKey) (client.TipStatus, *client.Amendment, error) {
+	latest, highest, err := log.findAmendment(author)
+	status := client.StatusCorrected
+	if highest.kind == frameRetraction {
+		status = client.StatusRetracted
+	}
+	switch {
+	case latest != nil && latest.kind == highest.kind:
+		return status, &client.Amendment{ID: latest.Message.ID().String(), Payload: latest.content}, err
+	case highest.kind == frameRetraction: // An empty correction would replace the tip's text.
+		return status, &client.Amendment{Payload: []byte{}}, err
+	}
+	return "", nil, err
+}
+
+// FindStatus returns the Status and Amendment of the tip with the author key author, even if the log has dropped that tip.
+func (log *Log) FindStatus(author [keySize]byte) (annotation client.Annotation, err error) {
+	annotation.Status, annotation.Amendment, err = log.findStatus(author)
+	return annotation, err
+}
+
 // annotateEntry sets entry.Annotation if the entry is a frame.
 func (log *Log) annotateEntry(ctx context.Context, entry *store.Entry) (isVisible bool, err error) {
 	f := log.getFrame(entry.Message)
@@ -137,17 +159,9 @@ func (log *Log) annotateEntry(ctx context.Context, entry *store.Entry) (isVisibl
 	annotation := &store.Annotation{Text: f.content}
 	annotation.AuthorKey, annotation.AcceptsReplies = hex.EncodeToString(f.author[:]), f.kind == frameTip
 	entry.Annotation = annotation
-	latest, highest, err := log.findAmendment(f.author)
-	if highest != (rank{}) && f.kind != frameRetraction && (latest == nil || latest.Message.ID() != entry.Message.ID()) {
-		annotation.Status, annotation.Amendment = client.StatusCorrected, &client.Amendment{Payload: []byte{}}
-		if highest.kind == frameRetraction {
-			annotation.Status = client.StatusRetracted
-		}
-		if latest != nil && latest.kind == highest.kind {
-			annotation.Amendment = &client.Amendment{ID: latest.Message.ID().String(), Payload: latest.content}
-		} else if highest.kind != frameRetraction { // An empty correction would replace the tip's text.
-			annotation.Status, annotation.Amendment = "", nil
-		}
+	status, amendment, err := log.findStatus(f.author)
+	if f.kind != frameRetraction && (amendment == nil || amendment.ID != entry.Message.ID().String()) {
+		annotation.Status, annotation.Amendment = status, amendment
 	}
 	if err != nil || f.kind == frameTip {
 		return true, err

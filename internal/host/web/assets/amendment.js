@@ -9,6 +9,7 @@ const REFRESH_INTERVAL_MS = 1000;
 const labelByValue = { correction: 'Correction', retraction: 'Retraction', corrected: 'Corrected by its sender:', retracted: 'Retracted by its sender:' };
 
 export function renderAmendment(element, { kind, tip_id: tipID, status, amendment }) {
+  element.dataset.kind = kind ?? '';
   const version = `${tipID} ${amendment?.id}`;
   if (element.dataset.version === version) return;
   Object.assign(element.dataset, { version, status: status ?? '' });
@@ -25,13 +26,21 @@ export function renderAmendment(element, { kind, tip_id: tipID, status, amendmen
   if (parts.length) element.prepend(createElement('div', { className: 'amendment notice' }, ...parts));
 }
 
+// Returns the annotation of an entry that the log has dropped since it was listed, or undefined if it has no later amendment.
+async function fetchDroppedEntry({ id, authorKey, kind }) {
+  const latest = await fetchJSON('GET', `/v1/authors/${authorKey}`);
+  return latest.status && kind !== 'retraction' && latest.amendment.id !== id ? { ...latest, kind } : undefined;
+}
+
 // A row can outlast the requests of its view, so this asks for each one in the viewport.
 export async function refreshAmendments() {
   for (; ; await sleep(REFRESH_INTERVAL_MS)) {
     for (const element of document.querySelectorAll('.tip[data-version]:not([data-status=retracted])')) {
       const { top, bottom } = element.getBoundingClientRect();
       if (document.hidden || bottom <= 0 || top >= innerHeight) continue;
-      await fetchJSON('GET', `/v1/messages/${element.dataset.id}`).then((entry) => renderAmendment(element, entry), () => {});
+      await fetchJSON('GET', `/v1/messages/${element.dataset.id}`)
+        .catch((error) => (error.code === 'not_found' ? fetchDroppedEntry(element.dataset) : undefined))
+        .then((entry) => entry && renderAmendment(element, entry), () => {});
     }
   }
 }

@@ -75,7 +75,7 @@ export function createEntryElement(entry, { isThread, filter: { seenCursor } }) 
     select('.tip-actions').prepend(createElement('button', { className: 'reply', onclick: () => openQuestion(entry) }, 'Reply…'));
   }
   if (entry.author_key) {
-    element.dataset.id = entry.id;
+    Object.assign(element.dataset, { id: entry.id, authorKey: entry.author_key });
     renderAmendment(element, entry);
   }
   return element;

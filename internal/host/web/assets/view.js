@@ -100,7 +100,8 @@ class View {
     olderButton.hidden = newerButton.hidden = true;
     for (let count = 0; this.olderCursor && count < PAGE_SIZE;) {
       const until = this.olderCursor;
-      const page = await this.searchEntries({ until: until !== NEWEST_ENTRY && until, reorder_until: this.status?.end_cursor, limit: PAGE_SIZE });
+      const order = { reorder_until: this.status?.end_cursor, history_cursor: this.status?.history_cursor };
+      const page = await this.searchEntries({ until: until !== NEWEST_ENTRY && until, ...order, limit: PAGE_SIZE });
       if (until !== this.olderCursor) break; // Arrivals have filled the list meanwhile.
       this.olderCursor = page.next_cursor;
       this.hasMutedEntries ||= page.messages.some((entry) => isMuted(entry.tag));

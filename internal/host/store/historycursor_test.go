@@ -1,0 +1,36 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestSearchDoesNotContinueAfterARestartHasLostItsOrder(t *testing.T) {
+	runDesk(t, func(t *testing.T, d *desk) {
+		d.listMessages(signChannel("before")...)
+		d.listMessages()
+		d.runFor(35 * time.Second)
+		missed := signChannel("missed")
+		missedCheckpoint := d.signCheckpoint(nil, missed...)
+		d.listMessages(signChannel("live")...)
+		d.applyCheckpoint(missedCheckpoint, missed...)
+		d.runFor(5 * time.Second)
+		historyCursor := d.HistoryCursor()
+		for _, test := range []struct {
+			isFileLost    bool
+			expectedOrder string
+			expectedErr   error
+		}{{false, "live missed before", nil}, {true, "missed live before", ErrUnknownCursor}} {
+			killStore(t, d.Store, d.files)
+			if test.isFileLost {
+				requireNoError(t, d.files.remove(d.log.getPath(historyName)))
+			}
+			d.reopenStore()
+			requireEqual(t, "the order", d.listPayloadsByAge(t), test.expectedOrder)
+			if err := d.CheckHistoryCursor(historyCursor); !errors.Is(err, test.expectedErr) {
+				t.Errorf("in the order %q, the check gave %v; expected %v", test.expectedOrder, err, test.expectedErr)
+			}
+		}
+	})
+}
