@@ -530,6 +530,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Retention undid a retraction](retention-undoes-retraction.md)
 - [A desk accepted a retired signing key as the join service](retired-key-serves-members.md)
 - [A deferred tip that had not left could not be cancelled](retract-publishes-unsent-tip.md)
+- [`retract` found no secret in a pipe](retract-reads-secret-twice.md)
 - [A retraction published a tip that it could have cancelled](retraction-misses-cancellation.md)
 - [Six failed bursts named 13% of single tips](retried-single-tip-is-named.md)
 - [Retries went on until they named the sender](retries-name-sender.md)

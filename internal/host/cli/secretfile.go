@@ -245,6 +245,10 @@ func (file secretFile) recordRetraction() {
 }
 
 func (file secretFile) appendLines(lines string) error {
+	// A pipe would discard the lines, or block.
+	if info, err := os.Stat(file.path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; add this to its source: %s", file.path, strings.Join(strings.Fields(lines), " "))
+	}
 	output, err := os.OpenFile(file.path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err

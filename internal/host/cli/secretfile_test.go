@@ -139,6 +139,9 @@ func startUndecidedNode(t *testing.T, token string) *atomic.Value {
 		if request.URL.Path == "/v1/status" {
 			_, _ = io.WriteString(writer, `{"member_count":5}`)
 			return
+		} else if request.Method == http.MethodDelete {
+			http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
+			return
 		}
 		query.Store(request.URL.RawQuery)
 		http.Error(writer, `{"error":"outcome_unknown"}`, http.StatusGone)
