@@ -29,10 +29,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 ## The operator's tools
 
 - Three repaired relays were still excluded after 60 s, in one run.
-- By reading, merging a roster with a lower serial takes none of its `set` values but a longer history, and does not name its member at an index that both copies have assigned.
-- A merge can leave desks needlessly `unconfirmed`: all that the fork added, after any cancelled invitation; one at a contested index; and, if the previous release has rewritten its record, one with a new key.
-  A recovery forgets the tree rates that its roster omits.
-- By reading, `recover` cannot see a `set` that equals the default of the present size. The other values may then fail the check of anonymity, so that rosters omit one, with the warning `parameters_ignored`.
 
 ## The lab
 
@@ -63,8 +59,6 @@ From reading, unless a run is named:
 - A sender that restarts while `--discard-history` lists a long history again may end its channels.
 - Near `fault_bound`, false losses of the majority defer a desk's pending tips. So may a restart of all nodes without a quorum.
 - The decoy files of the outbox give a standard deviation of only 9 inode numbers a minute.
-- An invitation that was cancelled before a backup made a merge suspend all of the fork's new members, in one run. `readmit --all` can restore a desk's replaced key, or undo a second merge's revocation.
-- A recovery forgets the tree rates that a roster has omitted.
 - Random schedule 78104 has busy answers without load at 0.2 s, also at fcd22ce9.
 - `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
 

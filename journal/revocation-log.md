@@ -40,8 +40,8 @@ A second independent test found more:
 | A merge dropped the revocation of a desk that had a new key at this copy | That desk becomes `unconfirmed` | `TestMergeShutsOutADeskThatOnlyThisCopyHasGivenANewKey` |
 | A second revocation of a readmitted key had the ID of the first | A repeated ID is hashed again | The same |
 
-**Limit.** The list has 32 IDs, and an older one counts as included. So [a copy that has signed 16 to 32 more revoking rosters](bugs/long-fork-undoes-revocation.md) than the network is accepted. While it is cut off, each of those `revoke`
-commands fails, unless the operator has confirmed that no network runs.
+**Later fixes.** An evicted ID counted as included, until the list got [branches](bugs/long-fork-undoes-revocation.md). It now also [identifies each revoked desk](bugs/fork-admits-revoked-invitation.md),
+and a property test has found [more holes in the merges](bugs/merges-restore-retired-keys.md).
 
 **Cost.** A roster grows by up to 144 bytes. A desk that alone got a lost host's revocation or change of key sends nothing until the operator repeats or merges it; it used to drop that revocation silently.
 A host that was cut off and revoked a desk needs `recover --roster`, where `recover` was enough. No path of a tip has changed among nodes with one history, so nothing was simulated.

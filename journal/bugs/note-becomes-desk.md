@@ -21,3 +21,4 @@
 
 **Limit.** In a list in which most desks have only a name, an adjacent note has the same bytes as one more desk. Refusing it would refuse every plain list of names.
 Its invitation has no email address, and admits nobody unless the operator hands it out.
+`TestNoteBelowBareNamesDoesNotBecomeADesk` is expected to fail.

@@ -37,6 +37,13 @@ func (network *Network) mergeParameters(newest *roster.Roster, isAdopted bool) (
 	return changed
 }
 
+// listDroppedValues returns the parameters of forked that the overrides do not give at its size.
+func (network Network) listDroppedValues(forked *roster.Roster) []Override {
+	own, _ := network.resolveParameters(forked.ActiveCount(), forked.RelayCount())
+	kept := formatParameters(own)
+	return slices.DeleteFunc(formatParameters(forked.Parameters), func(value Override) bool { return slices.Contains(kept, value) })
+}
+
 func keepLongerHistory(overrides []Override, own, published roster.Parameters) []Override {
 	values := formatParameters(published)
 	if published.HistoryS > own.HistoryS {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"treecast/internal/admin/enrollment"
+	"treecast/internal/testutil/knownbug"
 )
 
 const cleanSheet = "name,email,domain,relay\n\"Radio Åbo, Öst\",abo@example.org,,no\nNorth,,Host 1,yes\n"
@@ -169,4 +171,12 @@ func TestTextInAnotherEncodingIsNamed(t *testing.T) {
 	checkError(t, err, "is not UTF-8")
 	_, err = enrollment.ParseInvitation("\xff\xfet\x00r\x00")
 	checkError(t, err, "is not UTF-8")
+}
+
+func TestNoteBelowBareNamesDoesNotBecomeADesk(t *testing.T) {
+	var violation error
+	if invitees, _, err := ParseInvitees(strings.NewReader("name\nNorth\nSouth\nUpdated in May\n")); err == nil && len(invitees) == 3 {
+		violation = fmt.Errorf("%q is a desk", invitees[2].Name)
+	}
+	knownbug.ExpectFailure(t, "note-becomes-desk", violation)
 }

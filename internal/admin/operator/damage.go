@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -181,6 +182,14 @@ func (registry *registry) checkIntegrity() error {
 				return fmt.Errorf("%w: the claims lack a key or invitation of the desk %q", errDamaged, desk.Name)
 			}
 		}
+	}
+	return nil
+}
+
+// checkMerge keeps a faulty merge from being stored, after which no command could open the registry.
+func (registry *registry) checkMerge() error {
+	if err := registry.checkIntegrity(); err != nil {
+		return fmt.Errorf("the roster cannot be merged, and nothing was changed: %s", strings.TrimPrefix(err.Error(), errDamaged.Error()+": "))
 	}
 	return nil
 }

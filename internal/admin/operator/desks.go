@@ -46,6 +46,8 @@ type Desk struct {
 	IsRedeemed       bool      `json:"redeemed,omitempty"`
 	// InvitationRevision is the revision of the registry that issued the first of these invitations.
 	InvitationRevision uint64 `json:"invitation_revision,omitempty"`
+	// FirstDigest is that of the desk's first invitation, once that is cancelled or replaced.
+	FirstDigest []byte `json:"first_digest,omitempty"`
 	// IsUnprinted: no import has confirmed that its output had one of these invitations.
 	IsUnprinted bool `json:"unprinted,omitempty"`
 	// IsInvitationUnconfirmed: a state that a snapshot has replaced may have cancelled these invitations and Joined.
@@ -62,6 +64,8 @@ type Desk struct {
 	RetiredKeys []keys.IdentityPublic `json:"retired_keys,omitempty"`
 	// SerialBeforeEntry is the last serial that was used before Entry got its identity, or 0 if that is unknown.
 	SerialBeforeEntry uint64 `json:"serial_before_entry,omitempty"`
+	// RevisionBeforeEntry is Network.Revision at that time, or 0 if that is unknown.
+	RevisionBeforeEntry uint64 `json:"revision_before_entry,omitempty"`
 	// RelayCountBeforeEntry is Network.RelayCount at that time.
 	RelayCountBeforeEntry int `json:"relay_count_before_entry,omitempty"`
 	// WasRelayBeforeEntry: the desk was a relay at that time, with another key.
@@ -74,11 +78,15 @@ type Desk struct {
 	IsRecovered bool `json:"recovered,omitempty"`
 	// WasRevoked: Revoke has named the desk, which may have returned since.
 	WasRevoked bool `json:"was_revoked,omitempty"`
+	// IsCancellationLogged: a release that records each revoked desk in Network.Revocations has revoked this one.
+	IsCancellationLogged bool `json:"cancellation_logged,omitempty"`
 	// IsFromFork: the desk joined only at another copy of the registry, and may be one that this copy has revoked.
 	IsFromFork bool `json:"from_fork,omitempty"`
 	// IsUnconfirmed: Recover has left the desk revoked, and the operator has yet to decide on it. A
 	// placeholder lacks its name, and any other desk differs from its entry in a roster that was undone.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// IsContested accompanies IsUnconfirmed if another copy of the registry may have revoked the desk or retired its key.
+	IsContested bool `json:"contested,omitempty"`
 }
 
 // Entry is a desk's public keys and, if it is a relay, its verified address.
@@ -148,8 +156,17 @@ func (desk *Desk) hasInvitation(digest []byte) bool {
 	return slices.ContainsFunc(desk.listInvitationDigests(), func(valid []byte) bool { return bytes.Equal(valid, digest) })
 }
 
+// getFirstDigest returns nil if the desk has had no known invitation.
+func (desk *Desk) getFirstDigest() []byte {
+	if digests := desk.listInvitationDigests(); desk.FirstDigest == nil && len(digests) > 0 {
+		return digests[0]
+	}
+	return desk.FirstDigest
+}
+
 // cancelInvitations also cancels a join whose node has not run.
 func (desk *Desk) cancelInvitations() {
+	desk.FirstDigest = desk.getFirstDigest()
 	desk.InvitationDigest, desk.EarlierDigests, desk.Joined = nil, nil, nil
 	desk.IsInvitationUnconfirmed = false
 }
@@ -207,10 +224,11 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 			registry.FirstUnspreadIndex = cmp.Or(registry.FirstUnspreadIndex, desk.Index)
 		}
 	}
+	registry.recordReplacement(desk)
 	desk.retireKey(entry.Keys.Identity)
 	desk.WasRelayBeforeEntry, desk.IsRoleUnknown = desk.IsRelay(), false
 	desk.Entry, desk.Joined, desk.SerialBeforeEntry = &entry, nil, registry.Serial
-	desk.RelayCountBeforeEntry = registry.RelayCount
+	desk.RevisionBeforeEntry, desk.RelayCountBeforeEntry = registry.Revision, registry.RelayCount
 	desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = false, false, false
 	return errors.Join(registry.claimEntry(desk, entry), registry.putDesk(desk))
 }
@@ -266,7 +284,7 @@ func (operator *Operator) Revoke(names []string) error {
 				return errors.New("the directory node cannot be revoked; replace its key with \"treecast operator rotate directory\"")
 			}
 			revoked, revokesRelay = append(revoked, desk), revokesRelay || desk.IsRelay()
-			registry.recordCancellation(!desk.IsRevoked || desk.canBeAdmitted(time.Now()))
+			registry.recordRevocation(desk)
 			desk.IsRevoked, desk.WasRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = true, true, true, false
 			desk.cancelInvitations()
 			if err := registry.putDesk(desk); err != nil {

@@ -85,15 +85,16 @@ func (registry *registry) listContestedDesks(newest *roster.Roster) ([]*Desk, er
 	desks = slices.DeleteFunc(desks, func(desk *Desk) bool { return desk.Entry == nil })
 	isContested := map[roster.Index]bool{}
 	for _, desk := range desks {
-		if newest.Contains(desk.Index) && newest.Member(desk.Index).Keys.Identity == desk.Entry.Keys.Identity {
+		if desk.isKnownTo(newest) {
 			continue // FindMember takes linear time.
 		}
 		isUnspread := registry.FirstUnspreadIndex != 0 && desk.Index >= registry.FirstUnspreadIndex && !desk.IsRecovered
 		mayFollowGap := newest.Serial > desk.SerialBeforeEntry+roster.RestorationSerialGap-maxUnspreadRosterCount
+		isLaterThanRestoration := registry.NeedsSerialGap && desk.RevisionBeforeEntry > registry.RestoredRevision
 		switch index, isListed := newest.FindMember(desk.Entry.Keys.Identity); {
 		case isListed && index != desk.Index:
 			isContested[desk.Index], isContested[index] = true, true
-		case !isListed && isUnspread && mayFollowGap && newest.Contains(desk.Index):
+		case !isListed && isUnspread && (mayFollowGap || isLaterThanRestoration) && newest.Contains(desk.Index):
 			isContested[desk.Index] = true
 		}
 	}

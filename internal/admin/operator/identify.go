@@ -95,6 +95,9 @@ func (operator *Operator) Identify(index roster.Index, name string) (named *Desk
 func (registry *registry) mergeDesks(named, recovered *Desk) (*Desk, error) {
 	merged := new(*recovered)
 	merged.Name, merged.Email, merged.Domain, merged.IsUnconfirmed = named.Name, named.Email, named.Domain, recovered.IsFromFork && recovered.IsUnconfirmed && !named.IsRevoked
+	if merged.WasRevoked, merged.IsContested = merged.WasRevoked || named.WasRevoked, merged.IsContested || named.WasRevoked; named.getFirstDigest() != nil {
+		merged.FirstDigest = named.getFirstDigest()
+	}
 	Invitee{IsRelayBarred: named.IsRelayBarred}.applyTo(merged)
 	registry.recordCancellation(named.IsNewlyRevoked || named.canBeAdmitted(time.Now()))
 	if named.IsNewlyRevoked {
@@ -152,13 +155,14 @@ func (registry *registry) checkKeyIsKnown(desk *Desk) error {
 }
 
 // Readmit lists unconfirmed desks again, with the keys that the registry has: those with
-// names, or all if names is empty. It returns their number.
+// names, or all that are not contested if names is empty. It returns their number.
 func (operator *Operator) Readmit(names []string) (count int, err error) {
 	isReadmissible := func(desk *Desk) bool { return desk.IsUnconfirmed && (desk.IsFromFork || !isPlaceholder(desk.Name)) }
 	err = operator.update(func(registry *registry) (err error) {
 		var desks []*Desk
 		if len(names) == 0 {
 			desks, err = registry.listDesks()
+			desks = slices.DeleteFunc(desks, func(desk *Desk) bool { return desk.IsContested })
 		}
 		for _, name := range names {
 			desk, err := registry.getDesk(name)

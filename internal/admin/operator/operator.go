@@ -76,6 +76,8 @@ type Operator struct {
 	// signedSerial is the latest serial that this process has used.
 	signedSerial atomic.Uint64
 	verdicts     verdictCache
+	// ownBranch is the head of the last revocations that this process has stored, or nil.
+	ownBranch atomic.Pointer[roster.RevocationBranch]
 	// omittedTreeRateCount is the result of omitExcessTreeRates at the last attempt to publish.
 	omittedTreeRateCount atomic.Int64
 	// isIsolated: the service publishes without having reached the network, which may have later rosters.

@@ -110,6 +110,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 	}
 	var readmission Readmission
 	var batch rotation.Batch
+	var ownBranch *roster.RevocationBranch
 	err = operator.update(func(registry *registry) error {
 		if err := operator.checkIsExamined(registry.Network, newest); err != nil {
 			return err
@@ -138,7 +139,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			}
 		}
 		readmission = registry.Readmission
-		registry.recordRevocations(newest, members)
+		ownBranch = registry.recordRevocations(newest, members, operator.ownBranch.Load())
 		header := registry.startHeader(newest, isIsolated, operator.unknownSerials.Load())
 		if header.Parameters, err = operator.chooseParameters(registry.Network, activeCount, relayCount, newest); err != nil {
 			return err
@@ -173,6 +174,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		offers.RestoreBatch(newest, batch)
 		return nil, err
 	}
+	operator.ownBranch.Store(ownBranch)
 	if err := listChanges(); err != nil {
 		return nil, err
 	}
@@ -202,7 +204,7 @@ func (operator *Operator) checkIsExamined(network Network, newest *roster.Roster
 // isPublished reports whether newest is the registry's last roster, and no event has asked for another.
 func (registry *registry) isPublished(newest *roster.Roster) bool {
 	return newest.Serial == registry.Serial && newest.Serial >= registry.MinSerial && !registry.NeedsRoster && registry.Readmission.Serial == 0 &&
-		newest.Revocations.Count == registry.Revocations.Count
+		newest.Revocations.GetHead() == registry.Revocations.GetHead()
 }
 
 // startHeader returns the next roster's header with its serials and seed. newest and unknownSerials may be nil.

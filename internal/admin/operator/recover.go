@@ -45,6 +45,10 @@ type Recovery struct {
 	SuspendedNames []string
 	// ReleasedNames are the desks that have lost their index, because the roster may list another desk there.
 	ReleasedNames []string
+	// DroppedIndexes are those at which a fork admits a key that the next roster lacks.
+	DroppedIndexes []roster.Index
+	// DroppedValues are the parameters of a fork that the next roster lacks. Either copy may have the later value.
+	DroppedValues []Override
 	// ChangedOverrides are the changes by which the next roster keeps parameters of the merged one.
 	ChangedOverrides []Override
 	// LacksRelays: no roster can be signed until more desks relay.
@@ -234,10 +238,14 @@ func (registry *registry) addSpareEntries(count int, serial uint64) error {
 }
 
 func (registry *registry) putSpareEntry(index roster.Index, serial uint64) error {
-	return registry.putDesk(&Desk{
+	return registry.putDesk(newSpareDesk(index, serial))
+}
+
+func newSpareDesk(index roster.Index, serial uint64, retiredKeys ...keys.IdentityPublic) *Desk {
+	return &Desk{
 		Name: fmt.Sprintf(placeholderFormat, index, serial), Index: index, IsRevoked: true, IsRecovered: true,
-		Entry: &Entry{Keys: enrollment.MemberKeys{Identity: drawSeed()}},
-	})
+		Entry: &Entry{Keys: enrollment.MemberKeys{Identity: drawSeed()}}, RetiredKeys: retiredKeys,
+	}
 }
 
 // NoNetworkLifetime is the time after ConfirmNoNetwork within which the service has to run.
@@ -289,15 +297,16 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 			return recovery, err
 		}
 	}
-	firstAdded, isFork := roster.Index(registry.MemberCount), newest.UnknownSerials.Contains(registry.Serial)
+	own := roster.Header{Serial: registry.Serial, Revocations: registry.Revocations}
+	isOutdated := isAdopted && !newest.Revocations.MayCover(own)
+	isFork := isOutdated || newest.UnknownSerials.Contains(own.Serial) || isAdopted && !registry.IsRestored && len(registry.PendingCancellations) > 0
 	for ; registry.MemberCount < newest.MemberCount(); registry.MemberCount++ {
 		if err := registry.addRecoveredDesk(newest, roster.Index(registry.MemberCount), recovery.IsAdopted); err != nil {
 			return recovery, err
 		}
 		recovery.AddedCount++
 	}
-	lacksRevocation := !newest.Revocations.Covers(roster.Header{Serial: registry.Serial, Revocations: registry.Revocations})
-	registry.Revocations = registry.Revocations.Merge(newest.Header)
+	lacksRevocation := !newest.Revocations.Covers(own)
 	if registry.NeedsRoster, registry.NeedsSerialGap = true, true; newest.Serial >= registry.Serial {
 		registry.Serial, registry.RosterDigest, registry.RelayCount = newest.Serial, digestRoster(newest), newest.RelayCount()
 	}
@@ -320,8 +329,14 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 			}
 			// A roster that may lack the desk's revocation does not end it with a new key.
 			desk.IsNewlyRevoked = desk.IsNewlyRevoked || lacksRevocation && desk.IsRevoked && !desk.IsUnconfirmed
+			if desk.ExtraTreeRate == 0 || !newest.MayOmitTreeRate(desk.Index) {
+				desk.ExtraTreeRate = newest.Member(desk.Index).ExtraTreeRate
+			}
+			isKeyInDoubt := desk.IsUnconfirmed || !desk.isKnownTo(newest) && !desk.isDirectory()
 			if err = registry.adoptEntry(desk, newest.Member(desk.Index)); desk.IsRevoked && newest.IsActive(desk.Index) {
 				recovery.RevokedNames = append(recovery.RevokedNames, desk.Name)
+			} else if isOutdated && isKeyInDoubt && desk.isMember() {
+				recovery.contestDesk(desk) // A roster that the registry has merged earlier may have retired that key.
 			}
 		case desk.undoEntry(newest.Member(desk.Index)):
 			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
@@ -331,13 +346,17 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		}
 	}
 	if isFork {
-		err = registry.suspendForkedMembers(newest, firstAdded, desks, &recovery)
+		err = registry.suspendForkedMembers(newest, desks, &recovery)
 	}
+	if isAdopted {
+		err = errors.Join(err, registry.applyCancellations(newest, desks, &recovery))
+	}
+	registry.Revocations = registry.Revocations.Merge(newest.Header)
 	registry.RestoredRevision = registry.Revision
 	registry.recordUnconfirmedInvitations(desks)
 	recovery.describeMembers(registry, desks)
 	registry.AwaitsReadmittedRelays = !isAdopted && recovery.LacksRelays
-	return recovery, err
+	return recovery, cmp.Or(err, registry.checkMerge())
 }
 
 // describeMembers takes all desks.
@@ -354,6 +373,10 @@ func (registry *registry) addRecoveredDesk(newest *roster.Roster, index roster.I
 	added, err := registry.findClaimant(identity[:])
 	if err != nil {
 		return err
+	}
+	if isAdopted && added != nil && added.hasHeldKey(identity) {
+		// The desk keeps its own index. adoptEntry lists no retired key.
+		return registry.putDesk(newSpareDesk(index, newest.Serial, identity))
 	}
 	if !isAdopted || added == nil || added.Entry != nil {
 		added = &Desk{Name: fmt.Sprintf(placeholderFormat, index, newest.Serial), IsRevoked: !isAdopted}
@@ -387,7 +410,6 @@ func (registry *registry) adoptEntry(desk *Desk, member roster.Member) error {
 	if member.IsRelay && member.Domain != desk.getDomain() {
 		desk.AdoptedDomain = &member.Domain
 	}
-	desk.ExtraTreeRate = member.ExtraTreeRate
 	return registry.claimEntry(desk, listed)
 }
 

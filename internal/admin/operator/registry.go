@@ -69,6 +69,8 @@ type Network struct {
 	Listing Listing `json:"listing,omitzero"`
 	// Revocations are those that the desks include.
 	Revocations roster.RevocationLog `json:"revocations,omitzero"`
+	// PendingCancellations are the arguments of the next roster's calls to roster.RevocationLog.AddCancellation.
+	PendingCancellations [][]byte `json:"pending_cancellations,omitempty"`
 	// IsAlone: the operator has confirmed that no majority of the relays runs. The service clears it,
 	// and ignores it after AloneExpiry, because it may then come from a snapshot.
 	IsAlone     bool      `json:"alone,omitempty"`
@@ -283,6 +285,7 @@ func (registry *registry) putClaim(value []byte, desk *Desk) error {
 }
 
 func (registry *registry) putDesk(desk *Desk) error {
+	desk.IsContested = desk.IsContested && desk.IsUnconfirmed
 	encoded, err := encodeRecord(desk)
 	if err != nil {
 		return err

@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
@@ -12,16 +15,63 @@ import (
 // Members refuse a roster whose roster.RevocationLog lacks a revocation of their own roster. The registry
 // adds another roster's log to its own only together with that roster's revocations.
 
-// recordRevocations adds the keys that members lacks and newest, which may be nil, lists. It
-// also adds those that newest revokes if an earlier release has signed that.
-func (network *Network) recordRevocations(newest *roster.Roster, members []roster.Member) {
-	if newest == nil {
-		return
+// recordRevocation precedes the revocation of desk. The keys that the next roster revokes do not identify
+// the desk, because another copy of the registry may have admitted it with another key.
+func (network *Network) recordRevocation(desk *Desk) {
+	// An invitation that a restoration has cancelled here may be open at another copy.
+	isEffective := !desk.IsRevoked || desk.IsUnconfirmed || !desk.InvitationExpiry.IsZero()
+	network.recordCancellation(isEffective)
+	if secret := desk.getCancellationSecret(); isEffective && secret != nil {
+		network.PendingCancellations, desk.IsCancellationLogged = append(network.PendingCancellations, secret), true
 	}
+	desk.InvitationExpiry = time.Time{}
+}
+
+// recordReplacement precedes a change of the desk's key. The next roster cannot show one that no roster has listed.
+func (network *Network) recordReplacement(desk *Desk) {
+	if desk.Entry != nil && desk.SerialBeforeEntry == network.Serial {
+		network.PendingCancellations = append(network.PendingCancellations, desk.Entry.Keys.Identity[:])
+	}
+}
+
+// getCancellationSecret returns a value that all copies of the desk's record share, or nil. It
+// is not the name, which members could guess from the ID.
+func (desk *Desk) getCancellationSecret() []byte {
+	if desk.IsRecovered && desk.Entry != nil && desk.getFirstDigest() == nil {
+		return desk.Entry.Keys.Identity[:]
+	}
+	return desk.getFirstDigest()
+}
+
+// recordRevocations adds the changes since newest, which may be nil, to the log. It continues ownBranch only if that
+// is still the log's head, because any other branch may go on in another copy of the registry. It returns the next ownBranch.
+func (network *Network) recordRevocations(newest *roster.Roster, members []roster.Member, ownBranch *roster.RevocationBranch) *roster.RevocationBranch {
 	// An earlier release drops the log from the registry. Members would accept its roster unchecked, so they accept its successors too.
-	if network.Revocations = network.Revocations.Merge(newest.Header); !newest.Revocations.IsPresent {
-		network.Revocations.ReplacedEnd = max(network.Revocations.ReplacedEnd, newest.Serial)
+	if newest != nil {
+		if network.Revocations = network.Revocations.Merge(newest.Header); !newest.Revocations.IsPresent {
+			network.Revocations.ReplacedEnd = max(network.Revocations.ReplacedEnd, newest.Serial)
+		}
 	}
+	log := network.Revocations
+	if ownBranch == nil || *ownBranch != log.GetHead() {
+		seed := drawSeed()
+		log = log.StartBranch(binary.BigEndian.Uint32(seed[:]))
+	}
+	for _, secret := range network.PendingCancellations {
+		log = log.AddCancellation(secret)
+	}
+	if network.PendingCancellations = nil; newest != nil {
+		log = addKeyChanges(log, newest, members)
+	}
+	if log.Count == network.Revocations.Count {
+		return ownBranch
+	}
+	network.Revocations = log
+	return new(log.GetHead())
+}
+
+// addKeyChanges adds the keys that members lacks and newest lists. It also adds those that newest revokes if an earlier release has signed that.
+func addKeyChanges(log roster.RevocationLog, newest *roster.Roster, members []roster.Member) roster.RevocationLog {
 	var earlier, revoked, replaced []keys.IdentityPublic
 	for index := roster.Index(0); newest.Contains(index); index++ {
 		switch listed := newest.Member(index); {
@@ -34,7 +84,7 @@ func (network *Network) recordRevocations(newest *roster.Roster, members []roste
 			replaced = append(replaced, listed.Keys.Identity)
 		}
 	}
-	network.Revocations = network.Revocations.AddRevocation(earlier).AddRevocation(revoked).AddReplacement(replaced)
+	return log.AddRevocation(earlier).AddRevocation(revoked).AddReplacement(replaced)
 }
 
 // isStolen reports whether the operator has declared the key of signed stolen.
@@ -47,6 +97,12 @@ func (desk *Desk) retireKey(next keys.IdentityPublic) {
 	if desk.Entry != nil && desk.Entry.Keys.Identity != next {
 		desk.RetiredKeys = append(desk.RetiredKeys, desk.Entry.Keys.Identity)
 	}
+}
+
+// hasHeldKey reports whether identity is a retired key of the desk, or another that belongs to its index.
+func (desk *Desk) hasHeldKey(identity keys.IdentityPublic) bool {
+	return desk.hasRetiredKey(identity) ||
+		desk.Entry != nil && (desk.Entry.Keys.Identity == identity || desk.Joined != nil && desk.Joined.Keys.Identity == identity)
 }
 
 func (desk *Desk) hasRetiredKey(identity keys.IdentityPublic) bool {
@@ -70,7 +126,7 @@ func (operator *Operator) recoverFromFork(forked, newest *roster.Roster, isUndo 
 		} else {
 			recovery, err = registry.mergeForkedRoster(forked)
 		}
-		if err != nil {
+		if err = cmp.Or(err, registry.checkMerge()); err != nil {
 			return err
 		}
 		// The relays and the directories may all be those of forked, which refuse this registry's rosters.
@@ -90,6 +146,7 @@ func (operator *Operator) recoverFromFork(forked, newest *roster.Roster, isUndo 
 // another copy of the registry has signed with a lower serial than that of the newest roster.
 func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, error) {
 	recovery := Recovery{Serial: forked.Serial, IsFork: true, ChangedOverrides: registry.mergeParameters(forked, false)}
+	recovery.DroppedValues = registry.listDroppedValues(forked)
 	firstAdded := roster.Index(registry.MemberCount)
 	for ; registry.MemberCount < forked.MemberCount(); registry.MemberCount++ {
 		if err := registry.addRecoveredDesk(forked, roster.Index(registry.MemberCount), true); err != nil {
@@ -97,14 +154,31 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 		}
 		recovery.AddedCount++
 	}
+	memberByIdentity := make(map[keys.IdentityPublic]roster.Member, forked.MemberCount())
+	for index := roster.Index(0); forked.Contains(index); index++ {
+		member := forked.Member(index)
+		memberByIdentity[member.Keys.Identity] = member
+		if claimant, err := registry.findClaimant(member.Keys.Identity[:]); err != nil {
+			return recovery, err
+		} else if index < firstAdded && index != directoryIndex && !member.IsRevoked && (claimant == nil || claimant.Entry == nil) {
+			recovery.DroppedIndexes = append(recovery.DroppedIndexes, index)
+		}
+	}
 	desks, err := registry.listDesks()
 	for _, desk := range desks {
-		if desk.Entry == nil || desk.isDirectory() || !forked.Contains(desk.Index) {
+		if desk.Entry == nil || desk.isDirectory() {
 			continue
 		}
-		switch member := forked.Member(desk.Index); {
+		// Both copies can have admitted one key, at different indexes.
+		member, isListed := memberByIdentity[desk.Entry.Keys.Identity]
+		if !isListed && !forked.Contains(desk.Index) {
+			continue
+		} else if !isListed {
+			member = forked.Member(desk.Index)
+		}
+		switch {
 		case desk.Index >= firstAdded:
-			err = errors.Join(err, registry.adoptEntry(desk, member))
+			desk.ExtraTreeRate, err = member.ExtraTreeRate, errors.Join(err, registry.adoptEntry(desk, member))
 		case desk.IsRevoked:
 			if member.IsRevoked && member.Keys.Identity == desk.Entry.Keys.Identity {
 				desk.IsUnconfirmed = false
@@ -119,28 +193,72 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 		case !desk.hasRetiredKey(member.Keys.Identity) && desk.SerialBeforeEntry <= forked.Serial,
 			desk.hasRetiredKey(member.Keys.Identity) && member.IsRevoked && !desk.WasRevoked:
 			// The other copy has replaced the desk's key, given its index to another desk, or revoked its earlier key.
-			desk.IsRevoked, desk.IsUnconfirmed = true, true
-			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
+			recovery.contestDesk(desk)
 		}
 		err = errors.Join(err, registry.putDesk(desk))
 	}
-	err = errors.Join(err, registry.suspendForkedMembers(forked, firstAdded, desks, &recovery))
+	err = errors.Join(err, registry.suspendForkedMembers(forked, desks, &recovery), registry.applyCancellations(forked, desks, &recovery))
 	registry.Revocations = registry.Revocations.Merge(forked.Header)
 	registry.recordCancellation(true)
 	recovery.describeMembers(registry, desks)
 	return recovery, err
 }
 
-// suspendForkedMembers shuts out the unnamed members from firstAdded on as unconfirmed, if the registry
-// has revoked a desk that forked may list among them with another key. It takes all desks.
-func (registry *registry) suspendForkedMembers(forked *roster.Roster, firstAdded roster.Index, desks []*Desk, recovery *Recovery) (err error) {
+// contestDesk shuts a member out until the operator names it.
+func (recovery *Recovery) contestDesk(desk *Desk) {
+	desk.IsRevoked, desk.IsUnconfirmed, desk.IsContested = true, true, true
+	recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
+}
+
+// applyCancellations shuts out the desks that only this registry admits, if other's signer has revoked
+// them with other keys or none. It takes all desks, and precedes the merge of the logs.
+func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk, recovery *Recovery) (err error) {
+	unknown, isComplete := registry.Revocations.ListUnknown(other.Revocations)
+	for _, desk := range desks {
+		secret := desk.getCancellationSecret()
+		isListed := desk.Entry != nil && other.IsActive(desk.Index) && other.Member(desk.Index).Keys.Identity == desk.Entry.Keys.Identity
+		hasReturned := desk.IsContested && other.IsActive(desk.Index)
+		switch {
+		case isListed || desk.isDirectory():
+			continue
+		case other.Revocations.HasCancellation(unknown, secret) && !registry.isCancellationPending(secret) && !hasReturned:
+			if !desk.IsRevoked || desk.IsUnconfirmed {
+				recovery.ForkRevokedNames = append(recovery.ForkRevokedNames, desk.Name)
+			}
+			recovery.UnconfirmedNames = slices.DeleteFunc(recovery.UnconfirmedNames, func(name string) bool { return name == desk.Name })
+			desk.IsRevoked, desk.WasRevoked, desk.IsUnconfirmed = true, true, false
+			desk.cancelInvitations()
+		case !isComplete && desk.isMember():
+			recovery.contestDesk(desk)
+		case desk.IsUnconfirmed && desk.Entry != nil && other.Contains(desk.Index) && (len(unknown) > 0 || !isComplete):
+			desk.IsContested = true
+		default:
+			continue
+		}
+		err = errors.Join(err, registry.putDesk(desk))
+	}
+	// A backup can precede the roster with its cancellations.
+	registry.PendingCancellations = slices.DeleteFunc(registry.PendingCancellations, func(secret []byte) bool { return other.Revocations.HasCancellation(unknown, secret) })
+	return err
+}
+
+func (network Network) isCancellationPending(secret []byte) bool {
+	return slices.ContainsFunc(network.PendingCancellations, func(pending []byte) bool { return slices.Equal(pending, secret) })
+}
+
+// suspendForkedMembers shuts out the unnamed members that forked has added as unconfirmed, if the registry has
+// revoked a desk that forked may list among them with another key. It takes all desks, and precedes the merge of the logs.
+func (registry *registry) suspendForkedMembers(forked *roster.Roster, desks []*Desk, recovery *Recovery) (err error) {
+	unknown, isComplete := forked.Revocations.ListUnknown(registry.Revocations)
 	if !slices.ContainsFunc(desks, func(desk *Desk) bool {
-		return (desk.WasRevoked || desk.IsRevoked && !desk.IsUnconfirmed) && !desk.isKnownTo(forked)
+		secret := desk.getCancellationSecret()
+		forkHasCancellation := desk.IsCancellationLogged && isComplete && !registry.Revocations.HasCancellation(unknown, secret) && !registry.isCancellationPending(secret)
+		return (desk.WasRevoked || desk.IsRevoked && !desk.IsUnconfirmed) && !desk.isKnownTo(forked) && !forkHasCancellation
 	}) {
 		return nil
 	}
 	for _, desk := range listUnnamedMembers(desks) {
-		if desk.Index >= firstAdded {
+		if desk.Name == fmt.Sprintf(placeholderFormat, desk.Index, forked.Serial) {
 			desk.IsRevoked, desk.IsUnconfirmed, desk.IsFromFork = true, true, true
 			recovery.SuspendedNames, err = append(recovery.SuspendedNames, desk.Name), errors.Join(err, registry.putDesk(desk))
 		}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -72,8 +73,8 @@ func TestRefusalOfAKeyNamesTheRegistrysRevocations(t *testing.T) {
 	checkNoError(t, f.Revoke([]string{"0"}))
 	revoking := f.publishRoster()
 	_, err := f.createServer().serveCheckIn(nil, drawSeed())
-	if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); !isRefusal || len(refusal.Revocations.IDs) != 1 || !refusal.Revocations.Covers(revoking.Header) {
-		t.Errorf("the error is %#v; expected a refusal with one revocation", err)
+	if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); !isRefusal || len(refusal.Revocations.IDs) != 2 || !refusal.Revocations.Covers(revoking.Header) {
+		t.Errorf("the error is %#v; expected a refusal with the IDs of one desk and its key", err)
 	}
 }
 
@@ -84,11 +85,34 @@ func TestForkWithManyMoreRevocationsUndoesNone(t *testing.T) {
 	revoking := standby.publishRoster()
 	checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
 	var outdated *roster.Roster
-	for range roster.MaxRevocationIDCount + 1 {
+	for count := range roster.MaxRevocationIDCount + 2 + roster.MaxRevocationBranchCount {
+		if count >= roster.MaxRevocationIDCount+2 {
+			f.Operator = New(f.path)
+		}
 		f.joinAndCheckIn(f.rotate("1"))
 		outdated = f.publishRoster()
+		checkNoError(t, describeUndoneRevocation(revoking, outdated))
 	}
-	knownbug.ExpectFailure(t, "long-fork-undoes-revocation", describeUndoneRevocation(revoking, outdated))
+	f.recoverFrom(standby)
+	merged := f.publishRoster()
+	if checkNoError(t, errors.Join(revoking.CheckUpdate(merged.Certificate()), outdated.CheckUpdate(merged.Certificate()))); merged.IsActive(1) {
+		t.Error("the merge has dropped the revocation")
+	}
+}
+
+func TestMemoryImageWithManyMoreRevocationsUndoesNone(t *testing.T) {
+	f := newFixture(t)
+	f.joinAndCheckIn(f.rotate("1"))
+	f.publishRoster()
+	image := f.takeSnapshot()
+	image.ownBranch.Store(f.ownBranch.Load())
+	checkNoError(t, f.Revoke([]string{"0"}))
+	revoking, outdated := f.publishRoster(), (*roster.Roster)(nil)
+	for range roster.MaxRevocationIDCount + 2 {
+		image.joinAndCheckIn(image.rotate("1"))
+		outdated = image.publishRoster()
+	}
+	knownbug.ExpectFailure(t, "memory-image-undoes-revocation", describeUndoneRevocation(revoking, outdated))
 }
 
 func TestMergeReadmitsNoDeskThatWasRevokedByName(t *testing.T) {
@@ -240,13 +264,31 @@ func TestMergeShutsOutADeskThatOnlyThisCopyHasGivenANewKey(t *testing.T) {
 	f.publishRoster()
 	standby.joinAndCheckIn(standby.rotate("0"))
 	standby.publishRoster()
-	if names := standby.recoverFrom(f).UnconfirmedNames; !slices.Equal(names, []string{"0"}) {
-		t.Fatalf("UnconfirmedNames is %q; expected 0", names)
+	if recovery := standby.recoverFrom(f); !slices.Equal(recovery.ForkRevokedNames, []string{"0"}) || len(recovery.UnconfirmedNames) > 0 {
+		t.Errorf("the recovery is %+v; expected the revocation of 0", recovery)
 	}
+	if _, err = standby.Readmit(nil); err != nil || standby.publishRoster().IsActive(1) {
+		t.Errorf("readmit --all has undone the revocation; the error is %v", err)
+	}
+}
+
+func TestOnlyItsNameReadmitsAKeyThatAnotherCopyHasReplaced(t *testing.T) {
+	f := newFixture(t)
+	standby := f.restoreBackup()
+	_, err := standby.Recover(false)
+	checkNoError(t, err)
 	standby.publishRoster()
+	f.joinAndCheckIn(f.rotate("0"))
+	f.publishRoster()
+	if recovery := standby.recoverFrom(f); !slices.Equal(recovery.UnconfirmedNames, []string{"0"}) || !slices.Equal(recovery.DroppedIndexes, []roster.Index{1}) {
+		t.Fatalf("the recovery is %+v; expected that it names the desk 0 and its index", recovery)
+	}
+	if _, err = standby.Readmit(nil); err != nil || standby.publishRoster().IsActive(1) {
+		t.Errorf("readmit --all has restored the replaced key; the error is %v", err)
+	}
 
 	// Its revocation after a readmission needs another ID.
-	_, err = standby.Readmit(nil)
+	_, err = standby.Readmit([]string{"0"})
 	checkNoError(t, err)
 	standby.publishRoster()
 	outdated := standby.restoreBackup()
@@ -284,5 +326,67 @@ func TestForkAdmitsNoDeskWhoseInvitationWasRevoked(t *testing.T) {
 		registry.Serial = revoking.Serial // Three false confirmations reach it.
 		return nil
 	}))
-	knownbug.ExpectFailure(t, "fork-admits-revoked-invitation", describeUndoneRevocation(revoking, f.publishRoster()))
+	checkNoError(t, describeUndoneRevocation(revoking, f.publishRoster()))
+	if names := f.recoverFrom(standby).ForkRevokedNames; !slices.Equal(names, []string{"expelled"}) || f.publishRoster().IsActive(5) {
+		t.Errorf("ForkRevokedNames is %q; expected expelled, and a roster without that desk", names)
+	}
+}
+
+func TestMergeSuspendsNobodyForACancellationThatBothCopiesHave(t *testing.T) {
+	f := newFixture(t)
+	f.invite("expelled", time.Hour)
+	checkNoError(t, f.Revoke([]string{"expelled"}))
+	f.publishRoster()
+	standby := f.restoreBackup()
+	_, err := standby.Recover(false)
+	checkNoError(t, errors.Join(err, f.set("max_broadcast_rate=450")))
+	standby.publishRoster()
+	f.publishChange()
+	recovery := standby.recoverFrom(f)
+	if len(recovery.SuspendedNames) > 0 || !standby.publishRoster().IsActive(5) {
+		t.Errorf("SuspendedNames is %q; expected none", recovery.SuspendedNames)
+	}
+	if expected := []Override{{"max_broadcast_rate", "450"}}; !slices.Equal(recovery.DroppedValues, expected) {
+		t.Errorf("DroppedValues is %v; expected %v", recovery.DroppedValues, expected)
+	}
+}
+
+func TestMergeTakesOneKeyAtTwoIndexes(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		t.Run(fmt.Sprint("revoked ", isRevoked), func(t *testing.T) {
+			f := newFixture(t)
+			request := f.newRequest(f.invite("late", time.Hour))
+			checkNoError(t, f.tryJoin(request))
+			snapshot := f.takeSnapshot()
+			f.admit("other")
+			_, err := snapshot.ConfirmInvitations()
+			for _, copied := range []*fixture{f, snapshot} {
+				_, checkInErr := copied.checkIn(request.Keys.Identity)
+				checkNoError(t, errors.Join(err, checkInErr))
+				copied.publishRoster()
+			}
+			if isRevoked {
+				checkNoError(t, f.Revoke([]string{"late"}))
+				f.publishRoster()
+			}
+			recovery := snapshot.recoverFrom(f)
+			snapshot.Operator = New(snapshot.path)
+			if merged := snapshot.publishRoster(); merged.IsActive(5) == isRevoked || merged.IsActive(6) || !slices.Equal(recovery.DroppedIndexes, []roster.Index{5}) {
+				t.Errorf("the merged roster has %d active members, after the recovery %+v", merged.ActiveCount(), recovery)
+			}
+		})
+	}
+}
+
+func TestAdoptionRestoresNoKeyThatWasJustReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.publishChange()
+	standby := f.restoreBackup()
+	_, err := standby.Recover(false)
+	checkNoError(t, err)
+	standby.publishRoster()
+	newKey := f.joinAndCheckIn(f.rotate("change")).Keys.Identity
+	if f.recoverFrom(standby); f.publishRoster().Member(5).Keys.Identity != newKey {
+		t.Error("the recovery has listed the replaced key again")
+	}
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"treecast/internal/admin/enrollment"
@@ -67,5 +68,16 @@ func TestTreeRatesBeyondTheRoomOfARosterBlockNoRevocation(t *testing.T) {
 	}
 	_, err := f.tryPublish()
 	checkError(t, err, errUnchanged.Error())
-	checkError(t, f.SetTreeRate("0", 2), "at most 48 desks")
+	checkError(t, f.SetTreeRate("0", 2), "at most 32 desks")
+
+	restored := f.restoreBackup()
+	f.publishChange()
+	restored.recoverFrom(f)
+	desks, err := restored.ListDesks()
+	checkNoError(t, err)
+	for _, desk := range desks {
+		if strings.HasPrefix(desk.Name, "busy") && desk.ExtraTreeRate != 1 {
+			t.Fatalf("the recovery has dropped the rate of %q, which the roster omits", desk.Name)
+		}
+	}
 }

@@ -159,8 +159,13 @@ func (history *History) SetConflicting(certificate *Certificate) {
 // GetConflicting returns the certificate of SetConflicting, or nil.
 func (history *History) GetConflicting() *Certificate { return history.conflicting }
 
-// SetKeyRefusal records the serial that was in force when the operator's service refused this member's key.
-func (history *History) SetKeyRefusal(serial uint64) { history.keyRefusalSerial = serial }
+// SetKeyRefusal records the serial that was in force when the operator's service refused this member's key, or 0 after
+// it has accepted the key. A service that has just started knows only an older serial, which does not end the refusal.
+func (history *History) SetKeyRefusal(serial uint64) {
+	if serial == 0 || serial > history.keyRefusalSerial {
+		history.keyRefusalSerial = serial
+	}
+}
 
 // IsStale reports whether the rest of the network uses another roster at now.
 func (history *History) IsStale(now clock.Network) bool {

@@ -20,71 +20,88 @@ const (
 	revocationLogHeaderSize = 12
 	revocationIDSize        = 4
 
-	kindRevocation, kindReplacement = 0, 1
+	kindRevocation, kindReplacement, kindCancellation = 0, 1, 2
 )
 
 // ErrRevocationUndone is wrapped by the error of CheckUpdate for an update whose log does not cover the roster.
 var ErrRevocationUndone = errors.New("would undo a revocation or a change of key")
 
-// RevocationID identifies the set of keys that one roster has revoked, or that it has replaced.
+// RevocationID identifies the set of keys that one roster has revoked or replaced, or one revoked desk.
 type RevocationID uint32
 
-// RevocationLog lists the revocations that a roster includes. Its methods do not modify IDs.
+// RevocationLog lists the revocations that a roster includes. Its methods do not modify IDs or Branches.
 type RevocationLog struct {
 	// IsPresent is false in the rosters of earlier releases, whose revocations cannot be checked.
 	IsPresent bool `json:"present,omitempty"`
 	// ReplacedEnd is above the serials of the signing keys that the operator has declared stolen, and
 	// at least that of the last roster without a log. The revocations of lower serials are not binding.
 	ReplacedEnd uint64 `json:"replaced_end,omitempty"`
-	// Count is the number of IDs that were appended, modulo 2^32.
+	// Count is the number of IDs that were appended or skipped, modulo 2^32.
 	Count uint32 `json:"count,omitempty"`
 	// IDs are the latest of them, oldest first.
 	IDs []RevocationID `json:"ids,omitempty"`
+	// Branches are the latest ones among its ancestors. The last one ends at Count.
+	Branches []RevocationBranch `json:"branches,omitempty"`
 }
 
-// Covers reports whether a roster with log may replace held without undoing a revocation.
+// Covers reports whether a roster with log is known to replace held without undoing a revocation.
 func (log RevocationLog) Covers(held Header) bool {
-	return !log.IsPresent || held.Serial < log.ReplacedEnd || len(log.listMissing(held.Revocations)) == 0
+	if !log.IsPresent || held.Serial < log.ReplacedEnd {
+		return true
+	}
+	unknown, isComplete := log.ListUnknown(held.Revocations)
+	return isComplete && len(unknown) == 0
+}
+
+// MayCover is Covers, but also holds if log may have evicted the branches of held.
+func (log RevocationLog) MayCover(held Header) bool {
+	_, hasCommonBranch := log.countForked(held.Revocations)
+	return log.Covers(held) || !hasCommonBranch && len(log.Branches) == MaxRevocationBranchCount && len(log.listMissing(held.Revocations)) == 0
+}
+
+// ListUnknown returns the IDs of other that log has neither inherited nor repeated. Unless isComplete, other may have evicted more.
+func (log RevocationLog) ListUnknown(other RevocationLog) (unknown []RevocationID, isComplete bool) {
+	count, _ := log.countForked(other)
+	missing := log.listMissing(other)
+	for index, id := range other.IDs {
+		if int64(len(other.IDs)-index) <= count && !slices.Contains(log.IDs, id) || slices.Contains(missing, id) {
+			unknown = append(unknown, id)
+		}
+	}
+	return unknown, count <= int64(len(other.IDs))
 }
 
 // mayExtend reports whether a roster with log may revoke a key that one with held admits.
 func (log RevocationLog) mayExtend(held RevocationLog) bool {
-	return !log.IsPresent || log.Count != held.Count || log.ReplacedEnd != held.ReplacedEnd || !slices.Equal(log.IDs, held.IDs)
+	return !log.IsPresent || log.Count != held.Count || log.ReplacedEnd != held.ReplacedEnd || !slices.Equal(log.IDs, held.IDs) ||
+		log.GetHead() != held.GetHead()
 }
 
 // listMissing returns the IDs of other that log lacks, and cannot have evicted.
 func (log RevocationLog) listMissing(other RevocationLog) (missing []RevocationID) {
 	for index, id := range other.IDs {
-		if laterCount := log.countSince(other) + len(other.IDs) - 1 - index; laterCount < MaxRevocationIDCount && !slices.Contains(log.IDs, id) {
+		if laterCount := subtractCounts(log.Count, other.Count) + int64(len(other.IDs)-1-index); laterCount < MaxRevocationIDCount && !slices.Contains(log.IDs, id) {
 			missing = append(missing, id)
 		}
 	}
 	return missing
 }
 
-// countSince is negative if other has the higher Count.
-func (log RevocationLog) countSince(other RevocationLog) int {
-	return int(int32(log.Count - other.Count))
-}
-
 // Merge returns a log that covers held, and all that log covers.
 func (log RevocationLog) Merge(held Header) RevocationLog {
-	other := held.Revocations
-	other.IsPresent, other.ReplacedEnd = log.IsPresent, max(log.ReplacedEnd, min(other.ReplacedEnd, held.Serial))
-	switch {
-	case held.Serial < log.ReplacedEnd:
+	if held.Serial < log.ReplacedEnd {
 		return log
-	case len(other.listMissing(log)) == 0 && other.countSince(log) >= 0:
+	}
+	other := held.Revocations
+	log.ReplacedEnd = max(log.ReplacedEnd, min(other.ReplacedEnd, held.Serial))
+	other.IsPresent, other.ReplacedEnd = log.IsPresent, log.ReplacedEnd
+	switch {
+	case other.descendsFrom(log):
 		return other
+	case log.descendsFrom(other):
+		return log
 	}
-	missing := log.listMissing(other)
-	if log.ReplacedEnd = other.ReplacedEnd; log.countSince(other) < 0 {
-		log.Count = other.Count
-	}
-	for _, id := range missing {
-		log = log.appendID(id)
-	}
-	return log
+	return log.join(other)
 }
 
 // AddRevocation returns log with the revocation of identities, which are in the order of their indexes.
@@ -98,6 +115,18 @@ func (log RevocationLog) AddReplacement(identities []keys.IdentityPublic) Revoca
 	return log.addChange(kindReplacement, identities)
 }
 
+// AddCancellation returns log with the revocation of a desk, whatever its keys. secret
+// identifies that desk in all copies of the operator's state.
+func (log RevocationLog) AddCancellation(secret []byte) RevocationLog {
+	ids := listCandidateIDs(append([]byte{kindCancellation}, secret...), log.IDs)
+	return log.appendID(ids[len(ids)-1])
+}
+
+// HasCancellation reports whether ids, which are from log, have one of AddCancellation for secret.
+func (log RevocationLog) HasCancellation(ids []RevocationID, secret []byte) bool {
+	return slices.ContainsFunc(listCandidateIDs(append([]byte{kindCancellation}, secret...), log.IDs), func(id RevocationID) bool { return slices.Contains(ids, id) })
+}
+
 func (log RevocationLog) addChange(kind byte, identities []keys.IdentityPublic) RevocationLog {
 	if len(identities) == 0 {
 		return log
@@ -106,17 +135,26 @@ func (log RevocationLog) addChange(kind byte, identities []keys.IdentityPublic) 
 	for _, identity := range identities {
 		content = append(content, identity[:]...)
 	}
-	// A key that was readmitted gets another ID for its next revocation.
+	ids := listCandidateIDs(content, log.IDs)
+	return log.appendID(ids[len(ids)-1])
+}
+
+// listCandidateIDs returns the IDs of content up to the first that is not in used. A desk that has
+// returned thus gets another ID for its next revocation.
+func listCandidateIDs(content []byte, used []RevocationID) (ids []RevocationID) {
 	for digest := sha256.Sum256(content); ; digest = sha256.Sum256(digest[:]) {
-		if id := RevocationID(binary.BigEndian.Uint32(digest[:])); !slices.Contains(log.IDs, id) {
-			return log.appendID(id)
+		id := RevocationID(binary.BigEndian.Uint32(digest[:]))
+		if ids = append(ids, id); !slices.Contains(used, id) {
+			return ids
 		}
 	}
 }
 
 func (log RevocationLog) appendID(id RevocationID) RevocationLog {
 	log.IDs = append(slices.Clone(log.IDs[max(len(log.IDs)+1-MaxRevocationIDCount, 0):]), id)
-	log.Count++
+	if log.Count++; len(log.Branches) > 0 {
+		log.Branches = appendBranches(log.Branches, RevocationBranch{log.GetHead().ID, log.Count})
+	}
 	return log
 }
 

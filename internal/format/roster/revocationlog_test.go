@@ -1,6 +1,7 @@
 package roster_test
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -65,6 +66,9 @@ func TestStolenKeyCannotExemptLaterRosters(t *testing.T) {
 func TestRosterHoldsAllExtensionFieldsAndTheTreeRatesThatFit(t *testing.T) {
 	network := rostertest.NewNetwork(t, roster.MaxRaisedMemberCount, nil)
 	log := addRevocations(roster.RevocationLog{IsPresent: true, ReplacedEnd: 1}, 0, 2*roster.MaxRevocationIDCount)
+	for branch := range 2 * roster.MaxRevocationBranchCount {
+		log = addRevocations(log.StartBranch(uint32(1+branch)), 100+branch, 1)
+	}
 	signed := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
 		header.Parameters = roster.NewDefaultParameters(50_000)
 		header.Parameters.HistoryMiB, header.Parameters.HistoryS = 1000, 1000
@@ -77,5 +81,68 @@ func TestRosterHoldsAllExtensionFieldsAndTheTreeRatesThatFit(t *testing.T) {
 	})
 	if !reflect.DeepEqual(signed.Revocations, log) || signed.CountFittingTreeRates() < roster.MinFittingTreeRateCount {
 		t.Errorf("the log is %+v; expected %+v, and %d tree rates fit", signed.Revocations, log, signed.CountFittingTreeRates())
+	}
+}
+
+// Each log is checked against the set of keys that it and its ancestors have revoked.
+func TestRevocationLogCoversOnlySubsetsAndAllRecentAncestors(t *testing.T) {
+	type history struct {
+		roster.RevocationLog
+		isRevoked map[int]bool
+	}
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		histories := []history{{addRevocations(roster.RevocationLog{IsPresent: true}, 0, int(seed)), map[int]bool{}}}
+		for step := range 60 {
+			parent, other := histories[max(len(histories)-1-random.IntN(4), 0)], histories[random.IntN(len(histories))]
+			next := history{parent.RevocationLog, maps.Clone(parent.isRevoked)}
+			if random.IntN(4) == 0 {
+				next.RevocationLog = next.Merge(roster.Header{Revocations: other.RevocationLog})
+				maps.Copy(next.isRevoked, other.isRevoked)
+			} else {
+				other, next.RevocationLog = parent, next.StartBranch(uint32(1+step))
+				// Other branches repeat the first key.
+				for _, key := range append([]int{100 + random.IntN(5)}, random.Perm(random.IntN(2)*random.IntN(50))...) {
+					if key < 100 {
+						key += 200 + 50*step
+					}
+					next.RevocationLog, next.isRevoked[key] = addRevocations(next.RevocationLog, key, 1), true
+				}
+			}
+			if !next.Covers(roster.Header{Revocations: parent.RevocationLog}) || !next.Covers(roster.Header{Revocations: other.RevocationLog}) {
+				t.Fatalf("seed %d: log %d does not cover its parents", seed, step)
+			}
+			for index, held := range histories {
+				for key := range held.isRevoked {
+					if !next.isRevoked[key] && next.Covers(roster.Header{Revocations: held.RevocationLog}) {
+						t.Fatalf("seed %d: log %d covers log %d, and lacks its key %d", seed, step+1, index, key)
+					}
+				}
+			}
+			histories = append(histories, next)
+		}
+	}
+}
+
+func TestRevocationLogCoversAnAncestorUntilItsBranchIsEvicted(t *testing.T) {
+	held := roster.Header{Revocations: addRevocations(roster.RevocationLog{IsPresent: true}.StartBranch(1), 0, 40)}
+	log := held.Revocations
+	for count := 1; count <= roster.MaxRevocationBranchCount; count++ {
+		log = addRevocations(log.StartBranch(uint32(1+count)), 100*count, 100)
+		if log.Covers(held) != (count < roster.MaxRevocationBranchCount) || !log.MayCover(held) {
+			t.Errorf("after %d branches, Covers is %t and MayCover is %t", count, log.Covers(held), log.MayCover(held))
+		}
+	}
+}
+
+func TestRefusalWithAnOlderSerialEndsNoRevocation(t *testing.T) {
+	initial := rostertest.NewNetwork(t, roster.MinRelayCount, nil).Roster
+	history := roster.NewHistory(initial, 0)
+	history.SetKeyRefusal(initial.Serial + 3)
+	if history.SetKeyRefusal(initial.Serial); !history.IsKeyRefused() {
+		t.Error("a second refusal has ended the first")
+	}
+	if history.SetKeyRefusal(0); history.IsKeyRefused() {
+		t.Error("the refusal outlasts the key's acceptance")
 	}
 }

@@ -3,10 +3,11 @@ package roster
 import "treecast/internal/format/extension"
 
 const (
-	unknownSerialsTag extension.Tag = 0x0100
-	previousSerialTag extension.Tag = 0x0101
-	tokenGrantsTag    extension.Tag = 0x0102
-	revocationLogTag  extension.Tag = 0x0103
+	unknownSerialsTag     extension.Tag = 0x0100
+	previousSerialTag     extension.Tag = 0x0101
+	tokenGrantsTag        extension.Tag = 0x0102
+	revocationLogTag      extension.Tag = 0x0103
+	revocationBranchesTag extension.Tag = 0x0104
 )
 
 // RestorationSerialGap is the number of serials that the operator skips after a restoration of its state.
@@ -24,5 +25,5 @@ func (serials SerialRange) Contains(serial uint64) bool {
 func (header *Header) listFields() []parameterField {
 	return append(header.Parameters.listParameterFields(), bindParameter(unknownSerialsTag, &header.UnknownSerials, SerialRange{}),
 		bindParameter(previousSerialTag, &header.PreviousSerial, 0), bindParameter(tokenGrantsTag, &header.TokenKey.Grants, TokenGrants{}),
-		header.Revocations.bindField(), header.treeRates.bindField())
+		header.Revocations.bindField(), header.Revocations.bindBranchField(), header.treeRates.bindField())
 }

@@ -15,7 +15,7 @@ const (
 	// MaxRaisedMemberCount bounds the members with a rate above 1, so that their list fits the extension fields without TokenGrants.
 	MaxRaisedMemberCount = 160
 	// MinFittingTreeRateCount rates fit beside all other fields.
-	MinFittingTreeRateCount = 48
+	MinFittingTreeRateCount = 32
 
 	// The field is { member index(3) ExtraTreeRate(1) }, in ascending order.
 	treeRatesTag      = extension.Critical | 0x20
@@ -72,6 +72,16 @@ func (roster *Roster) decodeTreeRates() error {
 
 // GetTreeRate returns the multiple of trees_per_round that member emits.
 func (roster *Roster) GetTreeRate(member Index) int { return 1 + int(roster.extraTreeRates[member]) }
+
+// MayOmitTreeRate reports whether the signer may have a rate for member that the roster lacks, because member is revoked or follows the last rate that fits.
+func (roster *Roster) MayOmitTreeRate(member Index) bool {
+	for raised := range roster.extraTreeRates {
+		if raised >= member {
+			return !roster.IsActive(member)
+		}
+	}
+	return !roster.IsActive(member) || len(roster.extraTreeRates) >= roster.CountFittingTreeRates()
+}
 
 // CountTreesPerRound returns the trees that all active members emit in a round.
 func (roster *Roster) CountTreesPerRound() int {

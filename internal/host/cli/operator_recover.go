@@ -113,6 +113,13 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 		fmt.Printf("Kept the roster's %s=%s.\n", override.Name, override.Value)
 	}
 	fmt.Println("Next:")
+	for _, value := range recovery.DroppedValues {
+		fmt.Printf("  - The roster has another %s than this state. To keep it, run \"treecast operator set %[1]s=%s\".\n", value.Name, value.Value)
+	}
+	if len(recovery.DroppedIndexes) > 0 {
+		fmt.Printf("  - The roster has other keys than this state at the indexes %v, and the next one shuts those keys out.\n"+
+			"    Invite or rotate the desks whose \"treecast status\" shows such an index and a warning.\n", recovery.DroppedIndexes)
+	}
 	if recovery.NeedsSigningKey {
 		fmt.Println(`  - Run "treecast operator rotate-signing-key". The network has a signing key that this state has not retired.`)
 	}
@@ -128,8 +135,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 			"    the copy. In that case, recover again with that member's rosters.\n", recovery.Serial)
 	}
 	printNames("These desks are shut out as unconfirmed, because the roster revokes them or lists another key.\n"+
-		"    If you did that, run \"treecast operator revoke\" or \"rotate\" again. If the thief did,\n"+
-		"    \"treecast operator readmit\" restores their earlier keys:", recovery.UnconfirmedNames)
+		"    If you did that, run \"treecast operator revoke\" or \"rotate\" again. If you did not,\n"+
+		"    \"treecast operator readmit\" restores the keys that this state has:", recovery.UnconfirmedNames)
 	printNames("The roster lists these desks, but this state has revoked them, so the next roster shuts them out.\n"+
 		"    If one has returned since its revocation, run \"treecast operator rotate\" for it again:", recovery.RevokedNames)
 	printNames("The roster revokes these desks, and so does the next one. To let one return, run \"treecast operator rotate\":", recovery.ForkRevokedNames)
@@ -161,7 +168,7 @@ func printNames(step string, names []string) {
 }
 
 type readmitCommand struct {
-	All         bool     `help:"Readmit every unconfirmed desk. First revoke those that you had revoked or given a new key."`
+	All         bool     `help:"Readmit every unconfirmed desk, except those on which two merged copies of the state disagree. First revoke those that you had revoked or given a new key."`
 	Invitations bool     `help:"Confirm the open invitations after a snapshot or a crash of the host. First repeat each revoke and rotate that the state lacks."`
 	Names       []string `arg:"" optional:"" name:"NAME" sep:"none" help:"The desks' names."`
 }
@@ -187,7 +194,19 @@ func (command *readmitCommand) Run(state *operator.Operator) error {
 		return err
 	}
 	fmt.Printf("Readmitted %d desks. %s\n", count, publicationNote)
-	return nil
+	if !command.All {
+		return nil
+	}
+	desks, err := state.ListDesks()
+	var contestedNames []string
+	for _, desk := range desks {
+		if desk.IsContested {
+			contestedNames = append(contestedNames, desk.Name)
+		}
+	}
+	printNames("These desks stay unconfirmed, because one copy of the state may have revoked them or replaced their keys.\n"+
+		"    Run \"treecast operator revoke\", \"rotate\" or \"readmit\" with each name:", contestedNames)
+	return err
 }
 
 type identifyCommand struct {

@@ -33,7 +33,7 @@ const (
 type checkInHandlers struct {
 	// handleKeyRefusal takes the argument of node.Core.HandleKeyRefusal.
 	handleKeyRefusal func(serialInForce uint64)
-	// handleShorterRoster takes the network's roster if it has fewer entries than the node's.
+	// handleShorterRoster takes the network's roster if it has fewer entries than the node's, or is too far ahead for a check of its revocations.
 	handleShorterRoster func(*shorterRosterError)
 }
 
@@ -78,7 +78,7 @@ func fetchRosterAsMember(ctx context.Context, settings config.Node, knownSerial 
 	}
 	response, err := service.CheckIn(ctx)
 	if refusal, isRefused := errors.AsType[*enrollment.Refusal](err); isRefused && refusal.SerialInForce != 0 {
-		if stored := findNewestRoster(mapStoredRosters(settings)); stored != nil && !refusal.Revocations.Covers(stored.Header) {
+		if stored := findNewestRoster(mapStoredRosters(settings)); stored != nil && !refusal.Revocations.MayCover(stored.Header) {
 			return fmt.Errorf("the service refuses this desk's key, but its registry lacks changes of roster %d", stored.Serial)
 		}
 	}
@@ -109,7 +109,8 @@ func fetchNewerRoster(ctx context.Context, settings config.Node, service *enroll
 	if err != nil || stored != nil && newest.Serial <= stored.Serial {
 		return err
 	}
-	if err := checkConflict(stored, newest); errors.Is(err, roster.ErrFewerMembers) {
+	if err := checkConflict(stored, newest); errors.Is(err, roster.ErrFewerMembers) ||
+		errors.Is(err, roster.ErrRevocationUndone) && newest.Revocations.MayCover(stored.Header) {
 		return &shorterRosterError{err, newest, stored.Serial}
 	} else if err != nil {
 		return fmt.Errorf("the join service's roster is refused: %w", err)

@@ -135,3 +135,30 @@ func TestRefusalOfARegistryWithoutTheDesksRevocationsDoesNotCount(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyARosterBeyondTheDesksBranchesAwaitsItsNeighbors(t *testing.T) {
+	settings, signer, next := newMemberSettings(t)
+	header, members := next.Header, make([]roster.Member, next.MemberCount())
+	for index := range members {
+		members[index] = next.Member(roster.Index(index))
+	}
+	common := roster.RevocationLog{IsPresent: true}.StartBranch(1).AddCancellation([]byte{0})
+	header.Revocations = common.StartBranch(100).AddCancellation([]byte{1})
+	held, err := signer.Sign(header, members)
+	if err != nil || os.WriteFile(settings.RosterFile, held.Bytes(), 0o600) != nil {
+		t.Fatal("cannot store the roster", err)
+	}
+	for _, branchCount := range []int{1, roster.MaxRevocationBranchCount} {
+		header.Serial, header.Revocations = held.Serial+1, common
+		for index := range 2 * roster.MaxRevocationIDCount {
+			header.Revocations = header.Revocations.StartBranch(uint32(2 + index%branchCount)).AddCancellation([]byte{2, byte(index)})
+		}
+		newest, _ := signer.Sign(header, members)
+		settings.JoinAddress = startService(t, signer, func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(newest.Bytes()) })
+		service, _ := newServiceClient(settings, settings.KeyFile)
+		err := fetchNewerRoster(t.Context(), settings, service, 0)
+		if err == nil || errors.As(err, new(*shorterRosterError)) != (branchCount > 1) {
+			t.Errorf("with %d further branches, the error is %#v", branchCount, err)
+		}
+	}
+}

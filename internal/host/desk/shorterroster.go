@@ -13,8 +13,9 @@ import (
 
 // The operator's host can be lost after a roster with new members has reached only a few nodes. All rosters of the
 // restored registry are then shorter than theirs. A running node cannot drop indexes, so it reopens with the network's roster.
+// It does the same after so long an absence that the network's roster no longer lists the branches of its revocations.
 
-// shorterRosterError wraps roster.ErrFewerMembers for the service's roster, or roster.ErrRevocationUndone for roster_file.
+// shorterRosterError wraps roster.ErrFewerMembers or roster.ErrRevocationUndone.
 type shorterRosterError struct {
 	error
 	newest       *roster.Roster
