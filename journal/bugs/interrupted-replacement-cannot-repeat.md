@@ -8,4 +8,4 @@
 
 **Fix.** If that epoch has the successor in its place, the command appoints the same set again.
 
-**Test.** `TestInterruptedReplacementCanBeRepeated`.
+**Test.** `TestOnlyAnInterruptedReplacementCanBeRepeated`.

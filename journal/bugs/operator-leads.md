@@ -17,7 +17,7 @@
 | The service overtook a roster of which it heard during a listing | It checked only before the listing | It checks again | `TestRosterThatTheNodeHearsOfDuringAListingIsNotOvertaken` |
 | A restored host with a slow clock could not retire the network's signing key | The new key's serials came from the clock alone | They also exceed the node's newest roster | `TestNewKeyOfARestoredHostWithASlowClockRetiresTheNetworksKey` |
 | `revoke` exited with 1 although its roster spread, in 2 of 8 runs of a test | The diagnosis of an outage that had just ended made a brief loss of the majority's proof count as a cut | After the first contact, only a loss of 5 s counts | `TestEarlierDiagnosisDoesNotTurnABriefLossIntoAnOutage` |
-| Purging the Debian package left its units enabled | `postrm` removed no link | It does | None; checked by hand |
+| Purging the Debian package left its units enabled | `postrm` removed no link | It does | `tools/release/check-deb` |
 
 These leads are no bugs:
 

@@ -24,6 +24,7 @@ func TestDocumentedProceduresRestoreTheNetwork(t *testing.T) {
 		{Name: "BackupOfTheSingleDirectory", Spec: spec, IsLong: true, Run: restoreBackup(1, false)},
 		{Name: "BackupWithFourDirectories", Spec: spec, IsLong: true, Run: restoreBackup(4, false)},
 		{Name: "BackupWithAnotherDataDirectory", Spec: spec, IsLong: true, Run: restoreBackup(4, true)},
+		{Name: "DeskRefusesTheRoster", Spec: Spec{Relays: 7, Desks: 2, HasOperator: true}, IsLong: true, Run: mergeRefusingDesk},
 		{Name: "BreakInAtTheSingleDirectory", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(1)},
 		{Name: "BreakInWithFourDirectories", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(4)},
 		{Name: "BreakInThatHasReplacedAllRelays", Spec: Spec{Relays: 4, HasOperator: true}, Run: readmitAllRelays},
@@ -114,6 +115,22 @@ func restoreBackup(directoryCount int, hasOtherDataDirectory bool) func(*Network
 		finishProcedure(nodes.Exclude(revoked))
 		network.Check(nodes[0].GetStatus().MemberCount == len(nodes), "the revoked relay is a member")
 	}
+}
+
+// Only the first relay has the lost host's revocation of the last desk.
+func mergeRefusingDesk(network *Network, nodes Group) {
+	holder, members, revoked := nodes[0], nodes[1:8], nodes[8]
+	loseSite(holder, func(*Network) { revokeInMinority(revoked) })
+	startProcedure(members, 4)
+	holder.ExemptFromDeadline() // It gets no tips until the merged roster is in force.
+	holder.Launch()
+	holder.WaitForWarning(minute, "roster_refused")
+	serial := publishPendingRoster(network, "set", "max_broadcast_rate=400")
+	network.RunOperator("recover", "--roster", getRosterDirectory(holder))
+	checkIsPending(members[0], serial)
+	revoked.WaitForWarning(3*pendingDelay, client.WarningRevoked)
+	revoked.Stop()
+	finishProcedure(nodes.Exclude(revoked))
 }
 
 // runBreakInSteps restores backup, and readmits every desk.

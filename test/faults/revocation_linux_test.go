@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/format/roster"
 	"treecast/internal/testutil/networktest"
 )
 
@@ -64,6 +66,28 @@ func TestForkedRostersUndoNoRevocation(t *testing.T) {
 			publishChange(nodes[:5], "recover", "--roster", getRosterDirectory(nodes[0]))
 			nodes[5].WaitForWarning(minute, client.WarningRevoked)
 			checkRevoked(nodes[0], nodes[5:]...)
+		}},
+	})
+}
+
+// The service restarts so often that its roster no longer shows that it includes the revocations of a stopped relay and desk.
+func TestMembersReturnAfterTheirRevocationsWereEvicted(t *testing.T) {
+	networktest.RunScenarios(t, []Scenario{
+		{Name: "EightBranches", Spec: Spec{Relays: 5, Desks: 1, HasOperator: true}, IsLong: true, Run: func(network *Network, nodes Group) {
+			running, stopped := nodes[:4], nodes[4:]
+			revokeInvitation := func(members Group, index int) {
+				network.RunOperator("invite", fmt.Sprint("invited ", index))
+				publishChange(members, "revoke", fmt.Sprint("invited ", index))
+			}
+			revokeInvitation(nodes, 0)
+			stopped.Stop()
+			for index := range roster.MaxRevocationBranchCount {
+				network.Operator.Restart()
+				revokeInvitation(running, 1+index)
+			}
+			stopped.Launch()
+			network.WaitForNewestRoster(nodes...)
+			nodes.Broadcast(single)
 		}},
 	})
 }

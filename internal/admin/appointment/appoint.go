@@ -42,8 +42,8 @@ type Appointment struct {
 	LocalAddresses map[roster.Index]netip.AddrPort
 	Operator       keys.OperatorPrivate
 	Record         Record
-	// ChooseMembers returns the next set, given the present one.
-	ChooseMembers func(present []roster.Index) ([]roster.Index, error)
+	// ChooseMembers returns the next set, given the present one and the last that had other members, which may be nil.
+	ChooseMembers func(present, previous []roster.Index) ([]roster.Index, error)
 	// DescribeMember names a member in an error.
 	DescribeMember func(roster.Index) string
 	// ReportKeptKey, if not nil, is called for each directory that does not answer, and so keeps its key.
@@ -78,7 +78,7 @@ func (appointment Appointment) Publish(ctx context.Context) (*chain.Epoch, error
 	defer lock.Close()
 	epoch, err := appointment.publishEpoch(ctx)
 	members := ListMembers(epoch)
-	appointment.ChooseMembers = func([]roster.Index) ([]roster.Index, error) { return members, nil }
+	appointment.ChooseMembers = func(_, _ []roster.Index) ([]roster.Index, error) { return members, nil }
 	for {
 		switch {
 		case errors.Is(err, errIndexUnreachable) && !appointment.RebuildsIndex:
@@ -105,14 +105,10 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 	if len(survey.listAnswering(sample)) > 0 {
 		sample = slices.DeleteFunc(sample, func(relay roster.Index) bool { return appointment.IsRevoked[relay] && survey.errors[relay] != nil })
 	}
-	present := ListMembers(survey.Epoch)
-	if survey.Epoch == nil {
-		present = ListMembers(recorded)
-	}
 	if err := survey.checkMajority(sample); err != nil {
 		return nil, err
 	}
-	directories, err := appointment.collectKeys(ctx, survey, present)
+	directories, err := appointment.collectKeys(ctx, survey, cmp.Or(survey.Epoch, recorded))
 	if err != nil {
 		return nil, err
 	}
@@ -171,10 +167,24 @@ func (survey *Survey) checkMajority(sample []roster.Index) error {
 	return nil
 }
 
+// ListPreviousMembers returns the last set of directories that had other members than that of epoch, or nil. epoch may be nil.
+func ListPreviousMembers(epoch *chain.Epoch) []roster.Index {
+	if epoch == nil {
+		return nil
+	}
+	present := slices.Sorted(slices.Values(ListMembers(epoch)))
+	for count := len(epoch.Terms) - 1; count > 0; count-- {
+		if members := slices.Sorted(slices.Values(ListMembers(&chain.Epoch{Terms: epoch.Terms[:count]}))); !slices.Equal(members, present) {
+			return members
+		}
+	}
+	return nil
+}
+
 // collectKeys lets a present directory that does not answer keep its key, as long as a quorum does answer.
 // One whose entry is being replaced does not, because a thief may have that key too.
-func (appointment Appointment) collectKeys(ctx context.Context, survey *Survey, present []roster.Index) ([]chain.Directory, error) {
-	members, err := appointment.ChooseMembers(slices.Clone(present))
+func (appointment Appointment) collectKeys(ctx context.Context, survey *Survey, present *chain.Epoch) ([]chain.Directory, error) {
+	members, err := appointment.ChooseMembers(ListMembers(present), ListPreviousMembers(present))
 	if err != nil {
 		return nil, err
 	}

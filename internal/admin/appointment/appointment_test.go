@@ -186,7 +186,7 @@ func (network *fakeNetwork) publishEpoch(members ...roster.Index) (*chain.Epoch,
 func (network *fakeNetwork) newAppointment(members ...roster.Index) Appointment {
 	return Appointment{
 		Roster: network.Roster, Operator: network.Operator, Record: network.record,
-		ChooseMembers:  func([]roster.Index) ([]roster.Index, error) { return members, nil },
+		ChooseMembers:  func(_, _ []roster.Index) ([]roster.Index, error) { return members, nil },
 		DescribeMember: func(member roster.Index) string { return fmt.Sprint("member ", member) },
 	}
 }

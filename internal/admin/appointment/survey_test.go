@@ -47,7 +47,7 @@ func TestDirectoryWithAPendingKeyIsCalledWithItsPresentOne(t *testing.T) {
 			members[1].Keys = keys.NewMemberPrivate([keys.Size]byte{99}).Public()
 			return members
 		}),
-		ChooseMembers:  func(present []roster.Index) ([]roster.Index, error) { return present, nil },
+		ChooseMembers:  func(present, _ []roster.Index) ([]roster.Index, error) { return present, nil },
 		DescribeMember: func(roster.Index) string { return "a member" },
 		ReportKeptKey:  func(member roster.Index) { kept = append(kept, member) },
 	}
@@ -57,7 +57,7 @@ func TestDirectoryWithAPendingKeyIsCalledWithItsPresentOne(t *testing.T) {
 		t.Errorf("the directories %v have kept their keys without an answer; expected only 2", kept)
 	}
 	network.transports[1].Close()
-	appointment.ChooseMembers = func([]roster.Index) ([]roster.Index, error) { return []roster.Index{1, 3, 4, 5}, nil }
+	appointment.ChooseMembers = func(_, _ []roster.Index) ([]roster.Index, error) { return []roster.Index{1, 3, 4, 5}, nil }
 	_, err = appointment.Publish(t.Context())
 	checkErrorText(t, err, "cannot get the directory key")
 }

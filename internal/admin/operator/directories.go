@@ -202,8 +202,8 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 				change.ReportKeptKey(names.getName(member))
 			}
 		},
-		ChooseMembers: func(present []roster.Index) ([]roster.Index, error) {
-			next, err := change.applyTo(present, members)
+		ChooseMembers: func(present, previous []roster.Index) ([]roster.Index, error) {
+			next, err := change.applyTo(present, previous, members)
 			if index := slices.IndexFunc(next, func(member roster.Index) bool { return revoked[member] }); index >= 0 {
 				return nil, fmt.Errorf("%q is revoked, and cannot be a directory", names.getName(next[index]))
 			}
@@ -212,8 +212,8 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	}.Publish(ctx)
 }
 
-// applyTo takes the indexes of Names, or else of Replaced and Successor.
-func (change DirectoryChange) applyTo(present, members []roster.Index) ([]roster.Index, error) {
+// applyTo takes the arguments of appointment.Appointment.ChooseMembers, and the indexes of Names, or else of Replaced and Successor.
+func (change DirectoryChange) applyTo(present, previous, members []roster.Index) ([]roster.Index, error) {
 	switch {
 	case len(change.Names) > 0:
 		return members, nil
@@ -221,7 +221,7 @@ func (change DirectoryChange) applyTo(present, members []roster.Index) ([]roster
 		return nil, errors.New("the network has no directories yet; name 4 or 6 relays with \"treecast operator directories appoint NAME...\"")
 	case change.Replaced == "":
 		return present, nil
-	case !slices.Contains(present, members[0]) && slices.Contains(present, members[1]):
+	case !slices.Contains(present, members[0]) && slices.Contains(present, members[1]) && slices.Contains(previous, members[0]) && !slices.Contains(previous, members[1]):
 		return present, nil // An interrupted command has published that set.
 	case !slices.Contains(present, members[0]):
 		return nil, fmt.Errorf("%q is not a directory; \"treecast operator directories\" shows them", change.Replaced)

@@ -113,6 +113,9 @@ func (flags AppointmentFlags) applyChange(state *operator.Operator, change opera
 		return err
 	}
 	fmt.Printf("Published epoch %d after checkpoint %d, and its %d directories are signing.\n", epoch.Number(), epoch.Base.Height, len(epoch.GetTerm().Directories))
+	if change.Replaced != "" {
+		fmt.Printf("%q is one of them, and %q is not.\n", change.Successor, change.Replaced)
+	}
 	// An error would suggest repeating the command, which signs another epoch.
 	if activation, err := state.WaitForGrants(ctx, epoch); err != nil {
 		fmt.Fprintf(os.Stderr, "Warning: new directories may lack the token key, without which a flood can block desks: %v.\n", err)

@@ -101,7 +101,7 @@ func (network *Network) publishEpoch(ctx context.Context, members []roster.Index
 	defer cancel()
 	_, err = appointment.Appointment{
 		Roster: network.Roster, Operator: operator, Record: appointment.Record(network.Directory),
-		ChooseMembers:  func([]roster.Index) ([]roster.Index, error) { return members, nil },
+		ChooseMembers:  func(_, _ []roster.Index) ([]roster.Index, error) { return members, nil },
 		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("node %d", member) },
 	}.Publish(ctx)
 	return err
