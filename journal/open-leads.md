@@ -26,10 +26,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 - A retried share of one or two tips can be reported as a violation of P4 by chance, because it is the best of 39 estimators.
 - Colluders can lower the count of a tag's arrivals to its floor, at which a run named 2.0% (3.5).
 
-## The operator's tools
-
-- Three repaired relays were still excluded after 60 s, in one run.
-
 ## The lab
 
 - `crash_time` ignores the second check of large networks, by reading.

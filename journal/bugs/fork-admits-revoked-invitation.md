@@ -14,5 +14,5 @@ Since [the branches](long-fork-undoes-revocation.md), further IDs no longer weak
 
 **Tests.** `TestForkAdmitsNoDeskWhoseInvitationWasRevoked`, and `TestForksUndoNoRevocation`, which passed 1,000 seeds.
 
-**Cost.** The holder of a lost roster with such a revocation refuses later rosters until the operator repeats or merges it. If the lost rosters revoked over 31 desks, only a merge helps,
-and it leaves the desks that only the merging copy has admitted `unconfirmed`.
+**Cost.** The holder of a lost roster with such a revocation refuses later rosters until the operator repeats or merges it. If the lost rosters revoked a desk that the backup lacks, only a merge helps. If they revoked over 31 desks,
+the merge also leaves the desks that only the merging copy has admitted `unconfirmed`.

@@ -28,3 +28,4 @@ These leads are no bugs:
 | A standby publishes at its start, so after a drill the primary needs `recover` | A standby that has run is a failover, and the guide says how to return |
 | `list` showed a name as revoked while its placeholder stayed a member | `revoke` exits with 1 in that case, and names the placeholder |
 | NAT-PMP's granted lifetime is ignored | The node renews every 30 s |
+| Three repaired relays were still excluded after 60 s | A repeated exclusion lasts [up to 11 minutes](../../docs/monitor.md#path-probes), so that a dropper cannot return by pausing. The run was not repeated |

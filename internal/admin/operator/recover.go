@@ -298,15 +298,14 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		}
 	}
 	own := roster.Header{Serial: registry.Serial, Revocations: registry.Revocations}
-	isOutdated := isAdopted && !newest.Revocations.MayCover(own)
-	isFork := isOutdated || newest.UnknownSerials.Contains(own.Serial) || isAdopted && !registry.IsRestored && len(registry.PendingCancellations) > 0
+	isFork := newest.UnknownSerials.Contains(own.Serial) ||
+		isAdopted && (!newest.Revocations.MayCover(own) || !registry.IsRestored && len(registry.PendingCancellations) > 0)
 	for ; registry.MemberCount < newest.MemberCount(); registry.MemberCount++ {
 		if err := registry.addRecoveredDesk(newest, roster.Index(registry.MemberCount), recovery.IsAdopted); err != nil {
 			return recovery, err
 		}
 		recovery.AddedCount++
 	}
-	lacksRevocation := !newest.Revocations.Covers(own)
 	if registry.NeedsRoster, registry.NeedsSerialGap = true, true; newest.Serial >= registry.Serial {
 		registry.Serial, registry.RosterDigest, registry.RelayCount = newest.Serial, digestRoster(newest), newest.RelayCount()
 	}
@@ -324,20 +323,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		switch {
 		case desk.Entry == nil || !newest.Contains(desk.Index):
 		case recovery.IsAdopted:
-			if joined != nil && joined.Keys.Identity == newest.Member(desk.Index).Keys.Identity {
-				desk.IsRevoked, desk.IsNewlyRevoked = false, false // Revoke cancels a join, so this one is later.
-			}
-			// A roster that may lack the desk's revocation does not end it with a new key.
-			desk.IsNewlyRevoked = desk.IsNewlyRevoked || lacksRevocation && desk.IsRevoked && !desk.IsUnconfirmed
-			if desk.ExtraTreeRate == 0 || !newest.MayOmitTreeRate(desk.Index) {
-				desk.ExtraTreeRate = newest.Member(desk.Index).ExtraTreeRate
-			}
-			isKeyInDoubt := desk.IsUnconfirmed || !desk.isKnownTo(newest) && !desk.isDirectory()
-			if err = registry.adoptEntry(desk, newest.Member(desk.Index)); desk.IsRevoked && newest.IsActive(desk.Index) {
-				recovery.RevokedNames = append(recovery.RevokedNames, desk.Name)
-			} else if isOutdated && isKeyInDoubt && desk.isMember() {
-				recovery.contestDesk(desk) // A roster that the registry has merged earlier may have retired that key.
-			}
+			err = registry.adoptDesk(desk, joined, newest, own, &recovery)
 		case desk.undoEntry(newest.Member(desk.Index)):
 			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
 		}
@@ -357,6 +343,26 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 	recovery.describeMembers(registry, desks)
 	registry.AwaitsReadmittedRelays = !isAdopted && recovery.LacksRelays
 	return recovery, cmp.Or(err, registry.checkMerge())
+}
+
+// adoptDesk gives desk its entry in newest. joined, which may be nil, was the desk's before the merge, and own has the registry's serial and revocations.
+func (registry *registry) adoptDesk(desk *Desk, joined *Entry, newest *roster.Roster, own roster.Header, recovery *Recovery) error {
+	if joined != nil && joined.Keys.Identity == newest.Member(desk.Index).Keys.Identity {
+		desk.IsRevoked, desk.IsNewlyRevoked = false, false // Revoke cancels a join, so this one is later.
+	}
+	// A roster that may lack the desk's revocation does not end it with a new key.
+	desk.IsNewlyRevoked = desk.IsNewlyRevoked || desk.IsRevoked && !desk.IsUnconfirmed && !newest.Revocations.Covers(own)
+	if desk.ExtraTreeRate == 0 || !newest.MayOmitTreeRate(desk.Index) {
+		desk.ExtraTreeRate = newest.Member(desk.Index).ExtraTreeRate
+	}
+	isKeyInDoubt := desk.IsUnconfirmed || !desk.isKnownTo(newest) && !desk.isDirectory()
+	err := registry.adoptEntry(desk, newest.Member(desk.Index))
+	if desk.IsRevoked && newest.IsActive(desk.Index) {
+		recovery.RevokedNames = append(recovery.RevokedNames, desk.Name)
+	} else if isKeyInDoubt && desk.isMember() && !newest.Revocations.MayCover(own) {
+		recovery.contestDesk(desk) // A roster that the registry has merged earlier may have retired that key.
+	}
+	return err
 }
 
 // describeMembers takes all desks.
