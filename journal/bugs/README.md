@@ -190,6 +190,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A pending feed took the tokens of anonymous tips](feed-takes-tokens-from-tips.md)
 - [After one period of rationing, feeds below the threshold were refused without end](feeds-stay-throttled-below-threshold.md)
 - [A desk that was cut off spread a roster whose new relays could not start](fetched-roster-stalls-network.md)
+- [After a pause, feeds at 80% of the limit were refused](first-feed-rate-refuses-a-steady-load.md)
 - [A desk dropped most of its first stock of tokens after an outage](first-stock-dropped-after-outage.md)
 - [Two tests that failed by chance](flaky-tests.md)
 - [In a flood, a node with one honest neighbor got tips 2 minutes late](flood-delays-tips-with-one-holder.md)

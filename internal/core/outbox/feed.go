@@ -41,3 +41,13 @@ func (outbox *Outbox) prepareRelease(due *entry) bool {
 	due.hasTokenBurst = due.withToken != nil
 	return due.hasTokenBurst
 }
+
+// countDuePublic returns the number of public messages that await their release.
+func (outbox *Outbox) countDuePublic() (count int) {
+	for _, e := range outbox.entries {
+		if e.IsPublic && e.phase == phaseDue && !e.isFinal() {
+			count++
+		}
+	}
+	return count
+}

@@ -78,18 +78,21 @@ func TestPublicFlagMustMatchTheChannel(t *testing.T) {
 	f.assertRefused(outbox.Submission{Payload: tip, IsPublic: true}, outbox.ErrInvalidSubmission)
 }
 
-// runFeedRounds runs roundCount rounds with these conditions, and then returns how many submissions the feed takes at once.
+// runFeedRounds runs roundCount rounds with these conditions, and returns how many messages the last one releases from a full queue.
 func (f *fixture) runFeedRounds(roundCount int, areTokensRequired bool, thresholdLoad float64) int {
 	conditions := ready
 	if conditions.ThresholdLoad = thresholdLoad; areTokensRequired {
 		conditions.TokenMode = chain.TokensEnforced
 	}
 	f.SetConditions(conditions)
-	for range roundCount {
+	for range roundCount - 1 {
 		f.round++
 		f.TakeReleases(f.getTime())
 	}
-	return f.fillQueue(inFeed)
+	f.fillQueue(inFeed)
+	f.store()
+	f.round++
+	return len(f.TakeReleases(f.getTime()))
 }
 
 func TestFeedResumesBelowTheThresholdAfterTokensWereRequired(t *testing.T) {
@@ -100,8 +103,17 @@ func TestFeedResumesBelowTheThresholdAfterTokensWereRequired(t *testing.T) {
 		expectedCount     int
 	}{{true, 0, 0}, {false, 0.92, 40}, {false, 0.92, 20}, {true, 0, 0}, {true, 0, 0}, {false, 0.92, 20}, {false, 3, 10}, {false, 0.92, 8}} {
 		if count := f.runFeedRounds(1, step.areTokensRequired, step.thresholdLoad); count != step.expectedCount {
-			t.Fatalf("the feed took %d submissions in round %d; expected %d", count, index+1, step.expectedCount)
+			t.Fatalf("the feed released %d messages in round %d; expected %d", count, index+1, step.expectedCount)
 		}
+	}
+}
+
+func TestLimitedFeedRefusesBeyondAQueueOf10Seconds(t *testing.T) {
+	f := newFixture(t)
+	f.runFeedRounds(1, true, 0)
+	f.SetConditions(ready)
+	if count := f.fillQueue(inFeed); count != 200 {
+		t.Errorf("the feed took %d submissions; expected 200", count)
 	}
 }
 
@@ -110,7 +122,7 @@ func TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold(t *testing.T) {
 		f := newFixture(t)
 		f.runFeedRounds(1, true, thresholdLoad)
 		if count := f.runFeedRounds(roundCount, false, thresholdLoad); count != 256 {
-			t.Errorf("the feed takes %d broadcasts at a load of %v; expected 256", count, thresholdLoad)
+			t.Errorf("the feed releases %d messages at a load of %v; expected 256", count, thresholdLoad)
 		}
 	}
 }
@@ -118,8 +130,8 @@ func TestFeedRegainsItsLimitAtAnyLoadBelowTheThreshold(t *testing.T) {
 func TestFeedRateGrowsOnlyWhileItIsUsed(t *testing.T) {
 	f := newFixture(t)
 	f.runFeedRounds(1, true, 0)
-	if idleCount, laterCount := f.runFeedRounds(30, false, 0), f.runFeedRounds(4, false, 0); idleCount != 60 || laterCount <= idleCount {
-		t.Errorf("the feed took %d and then %d submissions; expected 60 and more", idleCount, laterCount)
+	if idleCount, laterCount := f.runFeedRounds(30, false, 0), f.runFeedRounds(4, false, 0); idleCount != 60 || laterCount <= 21 {
+		t.Errorf("the feed released %d and then %d messages; expected 60, which is 3 s of 20, and over 21", idleCount, laterCount)
 	}
 }
 

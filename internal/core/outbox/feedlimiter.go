@@ -8,33 +8,33 @@ import (
 )
 
 const (
-	// initialFeedRate is the documented rate of a node's feeds, in submissions per second. At maxFeedRate,
+	// initialFeedRate is the documented rate of a node's feeds, in messages per second. At maxFeedRate,
 	// their pending limit binds first.
 	initialFeedRate = 20.0
 	minFeedRate     = 0.5
 	maxFeedRate     = 128.0
 	// After a first pause, the feeds of expectedFeedCount nodes together stay within the threshold. Each further pause halves their rates.
 	expectedFeedCount = 16
-	// feedBurstSeconds lets a client reach the rate although it waits for busyRetryDelay.
+	// feedBurstSeconds of unused rate can be released at once.
 	feedBurstSeconds = 3
+	// maxFeedWait bounds the queue. The first rate is a guess, so a load that the network carries must wait for it to grow, and not be refused.
+	maxFeedWait = 10 * time.Second
 	// The rate follows ThresholdLoad toward feedTargetLoad, slowly enough for a feedback lag of 4 s not to overshoot.
 	feedTargetLoad    = 0.92
 	feedGainPerSecond = 0.1
-	// Beyond initialFeedRate, it grows only for feedGrowthDuration after a refusal, because the load says nothing about a rate that is not used.
+	// Beyond initialFeedRate, it grows only for feedGrowthDuration after it has held a message back, because the load says nothing about a rate that is not used.
 	feedGrowthDuration = 3 * time.Second
 	// After feedLimitTimeout without tokens, no steady load below the threshold keeps the feeds limited.
 	feedLimitTimeout = 15 * time.Minute
 )
 
-// feedLimiter is a token bucket for public messages after rate-limit tokens were required. The stored ones come first.
+// feedLimiter is a token bucket for the releases of public messages after rate-limit tokens were required.
 // Otherwise the backlog of the feeds' pause would cause the next one.
 type feedLimiter struct {
 	// rate is 0 while there is no limit.
 	rate, credit float64
-	// paidCount releases have taken their credit at their submission.
-	paidCount  int
-	isPaused   bool
-	sincePause time.Duration
+	isPaused     bool
+	sincePause   time.Duration
 	// growthEnd is the value of sincePause up to which the rate may grow.
 	growthEnd time.Duration
 }
@@ -48,7 +48,7 @@ func (limiter *feedLimiter) advanceRound(conditions Conditions, parameters *rost
 		} else if !limiter.isPaused {
 			limiter.rate = min(max(limiter.rate/2, minFeedRate), initialFeedRate)
 		}
-		limiter.credit, limiter.paidCount, limiter.sincePause, limiter.growthEnd = limiter.rate, 0, 0, 0
+		limiter.credit, limiter.sincePause, limiter.growthEnd = limiter.rate, 0, 0
 	case limiter.rate >= maxFeedRate || limiter.sincePause >= feedLimitTimeout:
 		*limiter = feedLimiter{}
 	case limiter.rate > 0:
@@ -61,25 +61,13 @@ func (limiter *feedLimiter) advanceRound(conditions Conditions, parameters *rost
 	limiter.isPaused = conditions.areTokensRequired()
 }
 
-// admitSubmission reports whether the rate allows another submission, and counts it.
-func (limiter *feedLimiter) admitSubmission() bool {
-	isAdmitted := limiter.takeCredit()
-	if isAdmitted && limiter.rate > 0 {
-		limiter.paidCount++
-	}
-	return isAdmitted
+// hasQueueRoom reports whether a message behind dueCount others leaves within maxFeedWait at the present rate.
+func (limiter *feedLimiter) hasQueueRoom(dueCount int) bool {
+	return limiter.rate == 0 || float64(dueCount) < limiter.rate*maxFeedWait.Seconds()
 }
 
-// admitRelease is admitSubmission for a stored message.
+// admitRelease reports whether the rate allows another release, and counts it.
 func (limiter *feedLimiter) admitRelease() bool {
-	if limiter.paidCount == 0 {
-		return limiter.takeCredit()
-	}
-	limiter.paidCount--
-	return true
-}
-
-func (limiter *feedLimiter) takeCredit() bool {
 	if limiter.rate > 0 && limiter.credit < 1 {
 		limiter.growthEnd = limiter.sincePause + feedGrowthDuration
 		return false

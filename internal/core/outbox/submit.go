@@ -169,7 +169,7 @@ func (outbox *Outbox) checkCapacity(channel Channel) error {
 		reason = "the network is rationing broadcasts, and this node has no rate-limit token left"
 	case outbox.random.Float64() >= max(conditions.AdmissionProbability, conditions.SubmissionProbability):
 		reason = "the network is at its maximum broadcast rate"
-	case channel.IsPublic && !outbox.feedLimiter.admitSubmission():
+	case channel.IsPublic && !outbox.feedLimiter.hasQueueRoom(outbox.countDuePublic()):
 		reason = "the network was rationing broadcasts, and public channels resume at a limited rate"
 	default:
 		return nil
