@@ -55,7 +55,6 @@ From reading, unless a run is named:
 - A sender that restarts while `--discard-history` lists a long history again may end its channels.
 - Near `fault_bound`, false losses of the majority defer a desk's pending tips. So may a restart of all nodes without a quorum.
 - The decoy files of the outbox give a standard deviation of only 9 inode numbers a minute.
-- Random schedule 78104 has busy answers without load at 0.2 s, also at fcd22ce9.
 - `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
 
 ## Not run

@@ -47,6 +47,9 @@ func (gossip *Gossip) handleStatus(now clock.Local, neighbor *link, status *wire
 		gossip.markActive(now)
 	}
 	a.unsettled, a.settledCount = slices.Delete(a.unsettled, 0, int(count)), status.SettledCount
+	if !neighbor.hasStatus {
+		neighbor.heads.firstStatusAt = now
+	}
 	if !neighbor.hasStatus || status.Epoch != neighbor.status.Epoch || status.Height < neighbor.heads.firstHeight {
 		neighbor.heads.firstHeight, neighbor.heads.comparedHeight = status.Height, status.Height
 	}

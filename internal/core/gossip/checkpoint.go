@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"treecast/internal/core/follower"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
@@ -36,6 +37,7 @@ type headState struct {
 type headLink struct {
 	// requestedAt is 0 unless a request is unanswered.
 	requestedAt, distrustedUntil clock.Local
+	firstStatusAt                clock.Local
 	// firstHeight is that of the neighbor's first Status of its epoch, and comparedHeight its height at the latest request.
 	firstHeight, comparedHeight chain.Height
 	sentEpoch                   chain.EpochID
@@ -56,14 +58,17 @@ func (gossip *Gossip) isOnSameEpoch(neighbor *link) bool {
 // IsCurrent reports whether the node has recently had the head of most of its outbound neighbors.
 func (gossip *Gossip) IsCurrent(now clock.Local) bool { return now < gossip.heads.currentUntil }
 
-func (gossip *Gossip) updateCurrent(now clock.Local) {
-	epoch, height := gossip.Inbox.Chain.Epoch().ID(), gossip.Inbox.Chain.Head().Height
+func (gossip *Gossip) updateCurrent(now clock.Instant) {
+	epoch, head := gossip.Inbox.Chain.Epoch().ID(), gossip.Inbox.Chain.Head()
+	headAge := now.Network.Sub(head.Time)
 	isMatched := func(l *link) bool {
-		return l.isRegular() && l.hasStatus && now.Sub(l.heardAt) < helloTimeout && (l.status.Epoch < epoch || gossip.Inbox.Chain.HasConflict() ||
-			l.status.Epoch == epoch && l.heads.firstHeight <= height && l.status.Height <= height+maxHeadLag)
+		// A neighbor can claim any height, but a recent head that was signed after its first Status proves both bounds.
+		isProven := headAge.Abs() <= follower.StaleTimeout && headAge < now.Local.Sub(l.heads.firstStatusAt)
+		return l.isRegular() && l.hasStatus && now.Local.Sub(l.heardAt) < helloTimeout && (isProven || l.status.Epoch < epoch || gossip.Inbox.Chain.HasConflict() ||
+			l.status.Epoch == epoch && l.heads.firstHeight <= head.Height && l.status.Height <= head.Height+maxHeadLag)
 	}
 	if gossip.countLinks(isMatched) >= gossip.dialer.getQuorum() {
-		gossip.heads.currentUntil = now.Add(currentLifetime)
+		gossip.heads.currentUntil = now.Local.Add(currentLifetime)
 	}
 }
 
@@ -152,6 +157,7 @@ func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wi
 		isUseless := !isValid || height == previousHeight && neighbor.status.Height > height+1
 		if isUseless {
 			neighbor.status.Height = min(neighbor.status.Height, height) // Only its next Status causes another request.
+			state.firstHeight = min(state.firstHeight, height)
 		}
 		if isUseless || now.Local.Sub(state.requestedAt) > gossip.getRequestTimeout()/headTimeoutDivisor {
 			state.distrustedUntil = now.Local.Add(headDistrustDuration)

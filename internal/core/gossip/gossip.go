@@ -126,7 +126,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.expireRequests(now.Local)
 		gossip.pullFromAll(now.Local)
 		gossip.pullHead(now.Local)
-		gossip.updateCurrent(now.Local)
+		gossip.updateCurrent(now)
 		gossip.pullLists(now.Local)
 		gossip.pullRoster(now.Local)
 		gossip.renewAllowances(now)
