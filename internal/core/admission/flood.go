@@ -111,6 +111,11 @@ func (meter *FloodMeter) Update(now clock.Network, arrivalCount, thresholdRate i
 	return chain.TokensEnforced
 }
 
+// EndMode forgets the floods that were measured against a lower threshold. Tokens stay announced for tailDuration.
+func (meter *FloodMeter) EndMode(now clock.Network) {
+	meter.ModeUntil, meter.TimeoutAt, meter.ModeDuration, meter.ExcessMilliCount = min(meter.ModeUntil, now), min(meter.TimeoutAt, now), 0, 0
+}
+
 // measureExcess returns the bucket's level with the verdicts of a checkpoint, and settles the credit.
 func (meter *FloodMeter) measureExcess(now clock.Network, arrivalCount int, rate int64) int64 {
 	elapsed := min(now.Sub(cmp.Or(meter.UpdatedAt, now)), 24*time.Hour)

@@ -38,16 +38,17 @@ func TestStallDoesNotCountTowardsTheHistory(t *testing.T) {
 // Network time stands still while most relays are suspended, and steps forward some checkpoints after they have resumed.
 func TestForwardStepOfNetworkTimeDoesNotCountTowardsTheHistory(t *testing.T) {
 	for _, test := range []struct {
-		rules, stepBit uint8
-		expected       time.Duration
+		rules    ruleSet
+		stepBit  uint8
+		expected time.Duration
 	}{{knownRules, timeStepBit, time.Hour}, {knownRules, 0, 0}, {revisedRulesBit, timeStepBit, 0}} {
 		f := newFixture(t, 4)
-		f.template.BitmapSigners = test.rules
+		f.template.addRules(test.rules)
 		f.sealAfter(time.Second, f.newChannel().Sign(f.getHour(), "tip"))
 		for range 4 {
 			f.sealAfter(time.Second)
 		}
-		f.template.FaultyMonitors = test.stepBit
+		f.template.FaultyMonitors |= test.stepBit
 		f.sealAfter(2 * time.Hour)
 		keptDuration := time.Duration(0)
 		for keptDuration < 2*time.Hour && f.sealAfter(2*time.Second).Floor == 0 {

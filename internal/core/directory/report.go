@@ -52,22 +52,35 @@ type report struct {
 	IsSaturated bool
 	Parameters  parameters
 	// FaultyMonitors has bit i set if the directory at index i should not be the monitor, and BitmapSigners if its bitmaps arrive.
-	// FaultyMonitors also has timeStepBit, and BitmapSigners knownRules.
+	// FaultyMonitors also has timeStepBit, and both have bits of a ruleSet.
 	FaultyMonitors, BitmapSigners uint8
 }
 
-// Each of these bits says that a directory knows a later rule of the sequencer. The first release with checkpoints leaves them clear.
+// ruleSet has a bit for each later rule of the sequencer that a directory knows. The first release with checkpoints leaves them clear.
+// Its low byte is in report.BitmapSigners, and its high byte in report.FaultyMonitors.
+type ruleSet uint16
+
 const (
 	// revisedRulesBit selects postponeAges and admission.FloodMeter.CreditStall.
 	revisedRulesBit = 1 << 7
 	// timeStepRuleBit selects discountTimeStep.
 	timeStepRuleBit = 1 << 6
-	knownRules      = revisedRulesBit | timeStepRuleBit
+	// raisedThresholdRuleBit selects admission.FloodMeter.EndMode.
+	raisedThresholdRuleBit = 1 << 14
+	knownRules             = revisedRulesBit | timeStepRuleBit | raisedThresholdRuleBit
 )
+
+func (own *report) addRules(rules ruleSet) {
+	own.BitmapSigners, own.FaultyMonitors = own.BitmapSigners|uint8(rules), own.FaultyMonitors|uint8(rules>>8)
+}
+
+func (own *report) hasRule(ruleBit ruleSet) bool {
+	return (ruleSet(own.FaultyMonitors)<<8|ruleSet(own.BitmapSigners))&ruleBit != 0
+}
 
 // hasRule reports whether all directories that have reported, and so many as quorum, set ruleBit.
 // Every release must compute the same checkpoints from one log, so a rule can change only by an entry of that log.
-func (s *state) hasRule(ruleBit uint8, quorum int) bool {
+func (s *state) hasRule(ruleBit ruleSet, quorum int) bool {
 	for _, known := range s.reporters {
 		if known.Report != (report{}) {
 			quorum--
@@ -77,18 +90,18 @@ func (s *state) hasRule(ruleBit uint8, quorum int) bool {
 }
 
 // countLackingRule returns the number of directories that have reported without ruleBit.
-func (s *state) countLackingRule(ruleBit uint8) (count int) {
+func (s *state) countLackingRule(ruleBit ruleSet) (count int) {
 	for _, known := range s.reporters {
-		if known.Report != (report{}) && known.Report.BitmapSigners&ruleBit == 0 {
+		if known.Report != (report{}) && !known.Report.hasRule(ruleBit) {
 			count++
 		}
 	}
 	return count
 }
 
-func (newer *report) isAfter(older *report) bool {
-	return newer.AppliedHeight > older.AppliedHeight ||
-		newer.AppliedHeight == older.AppliedHeight && (newer.Clock > older.Clock || newer.ProvenHeight > older.ProvenHeight)
+func (own *report) isAfter(older *report) bool {
+	return own.AppliedHeight > older.AppliedHeight ||
+		own.AppliedHeight == older.AppliedHeight && (own.Clock > older.Clock || own.ProvenHeight > older.ProvenHeight)
 }
 
 type signedReport struct {

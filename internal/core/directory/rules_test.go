@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/core/token"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/lab/fasttoken"
 )
@@ -13,9 +14,9 @@ import (
 func TestUnboundTokenIsKeptOnlyWhileTwoDirectoriesRunTheEarlierRelease(t *testing.T) {
 	for earlierReleaseCount, isTokenExpected := range []bool{false, false, true, true} {
 		f := newFixture(t, 4)
-		f.template.BitmapSigners = knownRules
+		f.template.addRules(knownRules)
 		reports := f.signReports(time.Second)
-		f.template.BitmapSigners = 0
+		f.template.BitmapSigners, f.template.FaultyMonitors = 0, 0
 		for signer := range earlierReleaseCount {
 			reports[signer] = f.signReport(signer, f.template)
 		}
@@ -24,6 +25,26 @@ func TestUnboundTokenIsKeptOnlyWhileTwoDirectoriesRunTheEarlierRelease(t *testin
 		listing := f.sealAfter(time.Second, f.newChannel().Sign(f.getHour(), "tip").WithToken(unbound)).Listings[0]
 		if hasToken := listing.Token != 0; hasToken != isTokenExpected {
 			t.Errorf("with %d directories of the earlier release, the listing has the token: %t; expected %t", earlierReleaseCount, hasToken, isTokenExpected)
+		}
+	}
+}
+
+func TestRaisedThresholdEndsTokenModeOnceAllDirectoriesKnowThatRule(t *testing.T) {
+	for _, test := range []struct {
+		rules         ruleSet
+		thresholdRate uint32
+		expected      chain.TokenMode
+	}{{knownRules, 200, chain.TokensOff}, {knownRules, 50, chain.TokensEnforced}, {knownRules &^ raisedThresholdRuleBit, 200, chain.TokensEnforced}} {
+		f := newFixture(t, 4)
+		f.template.addRules(test.rules)
+		f.template.IsSaturated = true
+		f.sealAfter(time.Second)
+		f.template.IsSaturated, f.template.Parameters.ThresholdRate = false, test.thresholdRate
+		for range 12 {
+			f.sealAfter(time.Second)
+		}
+		if mode := f.state.header.TokenMode; mode != test.expected {
+			t.Errorf("the token mode is %d; expected %+v", mode, test)
 		}
 	}
 }

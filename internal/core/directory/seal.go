@@ -70,9 +70,10 @@ func (g *group) sendReport(receiver int) {
 		Report: report{
 			g.sequencer.state.header.Height, g.now.Network, g.poll.provenHeight,
 			g.Inbox.Chain.Head().Listed.End + chain.Position(g.Inbox.CountPooled()), g.now.Local < g.poll.saturatedUntil,
-			getParameters(g.Inbox.Roster), g.buildDirectoryMask(g.IsFaultyMonitor) | g.steps.recordReport(g.now), g.buildDirectoryMask(g.IsSigningBitmaps) | knownRules,
+			getParameters(g.Inbox.Roster), g.buildDirectoryMask(g.IsFaultyMonitor) | g.steps.recordReport(g.now), g.buildDirectoryMask(g.IsSigningBitmaps),
 		},
 	}
+	signed.Report.addRules(knownRules)
 	signed.Signature = chain.Sign(g.key, signed.getSignatureInput(g.network, g.epoch))
 	g.reports[g.signer], g.reportedAt = receivedReport{signed, g.now.Local.Add(maxReportAge)}, g.now.Local
 	if receiver != g.signer {

@@ -171,6 +171,9 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	if previous := &seq.state.header; hasRevisedRules && header.ReplicatedTime > 0 {
 		next.flood.CreditStall(next.steady.Now, header.Time.Sub(header.ReplicatedTime), previous.Time.Sub(previous.ReplicatedTime), arrivalCount, int(next.parameters.ThresholdRate))
 	}
+	if next.parameters.ThresholdRate > seq.state.parameters.ThresholdRate && next.hasRule(raisedThresholdRuleBit, quorum) {
+		next.flood.EndMode(next.steady.Now)
+	}
 	header.TokenMode = next.flood.Update(next.steady.Now, arrivalCount, int(next.parameters.ThresholdRate), next.isSaturated())
 	header.StateHash, header.Registry = next.computeHash(), seq.registry
 	checkpoint := chain.NewCheckpoint(*header, verdicts.listings, verdicts.rejections)
