@@ -18,3 +18,5 @@ and has given its own checkpoint a quorum together with an honest leader that is
 | Byzantine consensus in place of raft | It would fix this. It adds two rounds to each checkpoint, and directories of two releases could not share an epoch |
 
 `TestCorruptDirectoryCannotFork` and `TestForkingLeaderOnlyStopsAcceptanceUntilTheNextEpoch` assert the recovery by a new epoch.
+
+Expected failure: `TestChainContinuesAfterACorruptLeaderHasSplitTheLogs`.

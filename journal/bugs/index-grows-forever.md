@@ -11,3 +11,5 @@ A [rebuilt index](rebuilt-index-lists-again.md) shows the price of forgetting: c
 
 The leader's stop at 256 MiB of raft log is no such leak. Entries are deleted once most relays and the directory's own log have their tips, so that limit only holds back a chain that is ahead of its replication.
 [The transfer of the index resumes](index-transfer-restarts.md).
+
+Expected failure: `TestIndexStopsGrowingAtASteadyLoad`.

@@ -11,7 +11,7 @@ Only the operator's node issued tokens meanwhile. In both schedules it stops wit
 All nodes compute that from public state. The longest waits fell to 100 s and 62 s.
 Both schedules also interrupt pending tips, which are deferred since, so the test has a schedule of its own. With its seeds 1 to 4, 24 of 51 submissions got a busy answer before the fix, and none after it.
 
-If every holder of the key is down, no member can issue, and the wait for the next roster remains.
+If every holder of the key is down, no member can issue, and the wait for the next roster remains. `TestTokensAreIssuedAfterAllHoldersOfTheKeyAreLost` is expected to fail for that.
 
 | Option | Verdict |
 |---|---|

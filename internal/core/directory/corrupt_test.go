@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
+	"treecast/internal/testutil/knownbug"
 )
 
 // H7: one directory commits different entries at two sides, and signs both.
@@ -40,6 +42,24 @@ func TestCorruptDirectoryCannotFork(t *testing.T) {
 		c.poolAt(c.hosts, unlisted)
 		c.awaitRecovery(c.hosts, listed, unlisted)
 	}
+}
+
+func TestChainContinuesAfterACorruptLeaderHasSplitTheLogs(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 4})
+	c.runFor(500 * time.Millisecond)
+	corrupt, others := c.findLeader()
+	first, second := corrupt.ForgeCommit(c.signTip(), 1), corrupt.ForgeCommit(c.signTip(), 1)
+	c.crashHost(corrupt)
+	c.injectMessages(corrupt, others[:2], first...)
+	c.injectMessages(corrupt, others[2:], second...)
+	tip := c.signTip()
+	c.poolAt(others, tip)
+	var violation error
+	if c.runFor(time.Minute); !c.isReplicated(tip) {
+		violation = errors.New("three honest directories have not replicated a tip within a minute")
+	}
+	knownbug.ExpectFailure(t, "corrupt-leader-splits-logs", violation)
 }
 
 // A directory that forgot its commit index in a crash would let a corrupt leader replace a signed entry.
