@@ -57,7 +57,7 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 | The open schedule of framing became a test of the monitor's exclusions | Kept, because one seed in 140 showed the bug. Nothing shows its pending tips |
 | `withheld-tip-164` and `NoTipIsAccepted` need `-long` | Kept. CI runs the first among 10 peers |
 | The simulated operator takes the index's hash from one relay, where the command needs two | Not repaired |
-| `failBackWithEqualSerial` sends a tip first, which avoids a needless gap in a network that has sent nothing | Not repaired |
+| `failBackWithEqualSerial` sends a tip first, which avoids a needless gap in a network that has sent nothing | Kept, because [that gap is right](bugs/lost-links-cause-a-gap.md) |
 | The test of inode numbers checks their variance, not their absence; rosters guarantee 48 tree rates, not 160 | They follow the product |
 
 ## Not reviewed yet

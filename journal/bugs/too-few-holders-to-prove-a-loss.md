@@ -13,6 +13,8 @@ If all directories and all holders are rolled back to one moment, no epoch is ne
 No check of a claim can remove that delay. A relay that proves to the operator that it has a tip can still withhold it from all others.
 Only more claims than there can be colluders would be safe, but discarding the history below that number loses the tips that a few honest relays hold. Meanwhile every node reports the position as missing.
 The needless gap has no remedy either: relays that have restarted give the same answers whether or not their disks were rolled back with the directories', and in the second case the gap is true.
+Nor has the gap after a fork or a late epoch. Its proof is a signed head, which does not name the tips of its branch, and whose holder may have dropped their checkpoints. A desk that was never on that branch cannot tell whether it has them all.
+[Relays that had only lost their links](lost-links-cause-a-gap.md) no longer cause one.
 
 Tests: `TestEpochHasAGapUnlessTheRelaysRuleOutALoss`, `TestEpochThatDiscardsTheHistoryCausesAGap` and, on real nodes without the flag, `TestNetworkContinuesAfterMostRelaysHaveLostTheirData`.
 The simulator's operator still decides by its own knowledge of the disks.

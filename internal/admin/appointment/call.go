@@ -63,7 +63,7 @@ type Report struct {
 	Time clock.Network `json:"time,omitempty"`
 	// IsCutOff: the relay does not reach most relays.
 	IsCutOff bool `json:"cut_off,omitempty"`
-	// Held and Undecided are those of inbox.Holdings. The relay has run and been connected since FollowedSince.
+	// Held and Undecided are those of inbox.Holdings. The relay has run without a restart or a pause since FollowedSince.
 	Held          []chain.Range `json:"held,omitempty"`
 	Undecided     chain.Range   `json:"undecided,omitzero"`
 	FollowedSince clock.Network `json:"started_at,omitempty"`

@@ -18,6 +18,7 @@ func (node *Node) isTimeTrusted() bool {
 
 func (node *Node) advanceTime(now clock.Local) clock.Instant {
 	node.now, node.inbox.IsUnsynchronized = node.clock.GetInstant(now), !node.clock.IsSynchronized()
+	node.continuity.observeTime(node.now)
 	return node.now
 }
 

@@ -107,7 +107,7 @@ func (node *Node) getChainStatus(now clock.Local) ChainStatus {
 	return ChainStatus{
 		Epoch: follower.Epoch(), Head: *follower.Head(), IsFresh: follower.IsFresh(now), MissingCount: node.inbox.CountMissing(),
 		HeadCheckpoint: follower.GetHeadCheckpoint(), Unreplicated: follower.ListRecent(follower.Head().ReplicatedHeight), HasConflict: follower.HasConflict(),
-		Holdings: node.inbox.GetHoldings(), FollowedSince: node.now.Network.Add(node.catchUp.startedAt.Sub(node.now.Local)),
+		Holdings: node.inbox.GetHoldings(), FollowedSince: node.getFollowedSince(now),
 		PooledCount: node.inbox.CountPooled(), OldestPooledAge: node.inbox.GetOldestPooledAge(now),
 	}
 }
