@@ -7,7 +7,7 @@ Two earlier fixes only moved the limit, from 256 predecessors to 32,768, and wit
 deliver none. Those slots also had lower positions than every new tip, so they were requested first, and they left no room for any other channel's predecessors.
 
 **Fix.** The search keeps only positions, 8 bytes each, which the floor bounds (`inbox/trace.go`). Once it has reached the start, it opens slots from the oldest on, 4,096 at a time, and
-for the shortest channel first. Only a channel's last 256 are urgent. The others follow all new tips and precede the history.
+for the shortest channel first. Only a channel's last 256 were urgent, which [still delayed other channels](other-channels-delay-a-new-tip.md). The others follow all new tips and precede the history.
 
 **Rejected on paper.** Delivering the new tip after a channel gap loses tips that the relays still have. Delivering it before its predecessors breaks P3.
 

@@ -2,6 +2,7 @@ package inbox_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,6 +120,48 @@ func TestChannelWith70000MissedMessagesPrecedesOtherHistoryAndDelaysNoNewMessage
 		d.tick()
 	}
 	d.assertLog(append([]*message.Message{live}, messages...)...)
+}
+
+func TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels(t *testing.T) {
+	t.Parallel()
+	d, byFingerprint := newDesk(t), map[message.Fingerprint]*message.Message{}
+	listMissed := func(count, payloadSize int) (next *message.Message) {
+		channel := d.newChannel()
+		var missed []*message.Message
+		for range count + 1 {
+			next = channel.Sign(hour, strings.Repeat("x", payloadSize))
+			missed, byFingerprint[next.Fingerprint()] = append(missed, next), next
+		}
+		d.signer.List(d.now.Network, missed[:count]...)
+		d.signer.Replicate()
+		return next
+	}
+	var largeSuccessors []*message.Message
+	for _, count := range []int{200, 200, 200, 800, 800, 800, 800, 800, 800, 800} {
+		largeSuccessors = append(largeSuccessors, listMissed(count, 4096))
+	}
+	single, smallSuccessor, mediumSuccessor := listMissed(0, 10), listMissed(600, 10), listMissed(100, 4096)
+	d.list(largeSuccessors...)
+	d.receive(d.signer.Checkpoints...)
+	d.run(time.Second)
+	d.list(single, smallSuccessor, mediumSuccessor)
+
+	downloadedSize := 0
+	isMissing := func(expected *message.Message) bool {
+		found, _ := d.FindLogged(expected.Fingerprint(), expected.Form())
+		return !found.IsLogged
+	}
+	for slices.ContainsFunc([]*message.Message{single, smallSuccessor, mediumSuccessor}, isMissing) {
+		d.tick()
+		missing := append(d.listMissing(inbox.PriorityUrgent), d.listMissing(inbox.PriorityBacklog)...)
+		for _, fingerprint := range missing[:min(len(missing), 16)] {
+			d.add(byFingerprint[fingerprint])
+			downloadedSize += len(byFingerprint[fingerprint].Payload())
+		}
+	}
+	if downloadedSize > 2<<20 {
+		t.Errorf("the new messages follow %d bytes; expected at most 2 MiB", downloadedSize)
+	}
 }
 
 func TestDeskWithAGapDeliversNewTipsButNoSkippedOneWhileTheDirectoriesAreDown(t *testing.T) {

@@ -16,9 +16,9 @@ type Priority uint8
 
 // The values of Priority, most urgent first.
 const (
-	// PriorityUrgent is that of the newest checkpoints' messages, and of their latest missing predecessors.
+	// PriorityUrgent is that of the newest checkpoints' messages, and of their missing predecessors while those are few.
 	PriorityUrgent Priority = iota
-	// PriorityBacklog is that of their earlier predecessors.
+	// PriorityBacklog is that of their other predecessors.
 	PriorityBacklog
 	// PriorityHistory is that of all others, which are fetched oldest first, ahead of the floor.
 	PriorityHistory
@@ -74,14 +74,28 @@ func (inbox *Inbox) listSlots(priority Priority) []*slot {
 // HasMissing reports whether ListMissing can yield anything.
 func (inbox *Inbox) HasMissing() bool { return len(inbox.slots.byPosition) > len(inbox.slots.held) }
 
-// ListMissing yields the listed messages of one priority within span that the node would
-// download now, in ascending order of position. The caller must not change the inbox meanwhile.
+// ListMissing yields the listed messages of one priority within span that the node would download now. They are in
+// ascending order of position, and in the backlog trace by trace. The caller must not change the inbox meanwhile.
 func (inbox *Inbox) ListMissing(priority Priority, span chain.Range) iter.Seq[message.Fingerprint] {
 	return func(yield func(message.Fingerprint) bool) {
-		slots := inbox.listSlots(priority)
-		first, _ := slices.BinarySearchFunc(slots, span.First, compareSlotPosition)
-		for _, s := range slots[first:] {
-			if s.position >= span.End || s.priority == priority && inbox.needsRequest(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
+		yieldSlots := func(slots []*slot) (mayContinue bool) {
+			first, _ := slices.BinarySearchFunc(slots, span.First, compareSlotPosition)
+			for _, s := range slots[first:] {
+				if s.position >= span.End {
+					break
+				}
+				if s.priority == priority && inbox.needsRequest(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
+					return false
+				}
+			}
+			return true
+		}
+		if slots := inbox.listSlots(priority); priority != PriorityBacklog || len(slots) == 0 {
+			yieldSlots(slots)
+			return
+		}
+		for _, t := range inbox.slots.traces {
+			if !yieldSlots(t.slots) {
 				return
 			}
 		}

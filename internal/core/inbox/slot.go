@@ -115,7 +115,7 @@ func (inbox *Inbox) openSlot(opened *slot, entry *Entry) {
 	if predecessor, exists := opened.getPredecessor(); exists && !inbox.done.Contains(predecessor) {
 		table.byPredecessor[predecessor] = opened
 		if opened.priority == PriorityUrgent && inbox.needsTrace(predecessor) {
-			table.traces = append(table.traces, &trace{successor: opened, next: predecessor, hasNext: true})
+			table.traces = append(table.traces, &trace{successor: opened, next: predecessor, hasNext: true, priority: PriorityBacklog})
 		}
 	}
 	inbox.enqueueSlot(opened)

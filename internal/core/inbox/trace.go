@@ -1,26 +1,40 @@
 package inbox
 
 import (
+	"cmp"
 	"slices"
 
 	"treecast/internal/format/chain"
 )
 
+// A new message waits for its own predecessors, and for at most maxUrgentTraceSize of other
+// channels' unless those have less left to download: the backlog is fetched channel by channel, smallest first.
 const (
-	// A channel's last maxUrgentTraceCount missing messages are urgent. Earlier ones must not delay other channels' new messages.
-	maxUrgentTraceCount = 256
-	maxBacklogCount     = 4096
+	maxUrgentTraceSize = 1 << 20
+	// A trace opens slots while it and the smaller ones have fewer than maxBacklogCount. Its last
+	// traceTailCount are exempt, so that a Budget can skip many short channels in time.
+	maxBacklogCount = 4096
+	traceTailCount  = 256
 )
 
 // trace follows a channel back from a new message to the first one that the node lacks. It keeps only
 // positions, so it needs no limit: the chain lists one successor of each, and the floor bounds their number.
 type trace struct {
 	successor *slot
-	// positions are the predecessors that have yet to get a slot, in descending order.
+	// positions are the predecessors that have yet to get a slot, in descending order. slots are the open ones, in ascending order.
 	positions []chain.Position
+	slots     []*slot
 	// next is the position whose listing continues the trace, if hasNext.
 	next    chain.Position
 	hasNext bool
+	// The bodies of the foundCount predecessors have foundSize bytes.
+	foundCount, foundSize float64
+	// priority is that of the slots, and is chosen when hasNext ends.
+	priority Priority
+}
+
+func (t *trace) estimateRemainingSize() float64 {
+	return t.foundSize * float64(len(t.positions)+len(t.slots)) / max(t.foundCount, 1)
 }
 
 // needsTrace reports whether only the history would fetch position.
@@ -39,16 +53,31 @@ func (inbox *Inbox) ListUnopenedPredecessors() (positions []chain.Position) {
 	return positions
 }
 
-// findPredecessors extends the traces as far as their checkpoints are at hand, and opens the complete ones, shortest first.
+// findPredecessors extends the traces as far as their checkpoints are at hand, and opens the complete ones, smallest first.
 func (inbox *Inbox) findPredecessors() {
-	table, stepCount := &inbox.slots, 0
-	slices.SortStableFunc(table.traces, func(a, b *trace) int { return len(a.positions) - len(b.positions) })
+	table, stepCount, slotCount, urgentSize := &inbox.slots, 0, 0, 0.0
 	for _, t := range table.traces {
-		for t.successor.state != slotClosed && stepCount < maxOpenedCount && (t.hasNext && inbox.extendTrace(t) || !t.hasNext && inbox.openOldest(t)) {
-			stepCount++
+		if t.slots = slices.DeleteFunc(t.slots, func(s *slot) bool { return s.state == slotClosed }); t.successor.state == slotClosed {
+			t.positions, t.hasNext = nil, false
+		}
+		if t.priority == PriorityUrgent {
+			urgentSize += t.estimateRemainingSize()
 		}
 	}
-	table.traces = slices.DeleteFunc(table.traces, func(t *trace) bool { return t.successor.state == slotClosed || !t.hasNext && len(t.positions) == 0 })
+	slices.SortStableFunc(table.traces, func(a, b *trace) int { return cmp.Compare(a.estimateRemainingSize(), b.estimateRemainingSize()) })
+	for _, t := range table.traces {
+		for t.hasNext && stepCount < maxOpenedCount && inbox.extendTrace(t) {
+			if stepCount++; !t.hasNext && urgentSize+t.foundSize <= maxUrgentTraceSize {
+				t.priority, urgentSize = PriorityUrgent, urgentSize+t.foundSize
+			}
+		}
+		hasRoom := func() bool { return slotCount+len(t.slots) < maxBacklogCount || len(t.positions) <= traceTailCount }
+		for !t.hasNext && len(t.positions) > 0 && stepCount < maxOpenedCount && hasRoom() && inbox.openOldest(t) {
+			stepCount++
+		}
+		slotCount += len(t.slots)
+	}
+	table.traces = slices.DeleteFunc(table.traces, func(t *trace) bool { return !t.hasNext && len(t.positions)+len(t.slots) == 0 })
 }
 
 // extendTrace returns false while the checkpoint of t.next is not at hand.
@@ -61,18 +90,16 @@ func (inbox *Inbox) extendTrace(t *trace) bool {
 		t.hasNext = err != nil || t.next >= inbox.Chain.Head().Floor
 		return !t.hasNext
 	}
-	t.positions = append(t.positions, t.next)
-	t.next, t.hasNext = (&slot{position: t.next, listing: *checkpoint.GetListing(t.next)}).getPredecessor()
+	found := slot{position: t.next, listing: *checkpoint.GetListing(t.next)}
+	t.positions, t.foundCount, t.foundSize = append(t.positions, t.next), t.foundCount+1, t.foundSize+found.getBodySize()
+	t.next, t.hasNext = found.getPredecessor()
 	return true
 }
 
 // openOldest gives the oldest position of t a slot, or returns false.
 func (inbox *Inbox) openOldest(t *trace) bool {
-	table, priority, maxCount := &inbox.slots, PriorityUrgent, maxPredecessorCount
-	if len(t.positions) > maxUrgentTraceCount {
-		priority, maxCount = PriorityBacklog, maxBacklogCount
-	}
-	if len(t.positions) == 0 || table.queues[priority].count >= maxCount {
+	table, priority, maxCount := &inbox.slots, t.priority, maxPredecessorCount
+	if table.queues[priority].count >= maxCount {
 		return false
 	}
 	position := t.positions[len(t.positions)-1]
@@ -89,6 +116,7 @@ func (inbox *Inbox) openOldest(t *trace) bool {
 	}
 	if opened := table.byPosition[position]; opened != nil {
 		opened.openedAt = t.successor.openedAt // A Budget then skips it by the successor's deadline.
+		t.slots = append(t.slots, opened)
 	}
 	t.positions = t.positions[:len(t.positions)-1]
 	return true
