@@ -12,5 +12,10 @@
 
 **Cost.** The manifest is twice as large, and has at least 8 KiB.
 
-**What still stops a start, and why.** The loss of both copies. And, after a crash, an unreadable end of the last segment that the index does not cover. Those bytes may hold tips that readers have had, or nothing, and may be readable again later.
-A node that continued would deliver such tips twice or lose them, so it leaves that choice to its user.
+**A truncated file** was refused unless it had exactly its first half. The start now finds the end of the first copy (`TestOpenSurvivesATruncatedSecondCopyOfTheManifest`).
+
+**An unreadable end of the log** stopped the start after a crash too, although a power loss can tear just that sector. Readers get an entry only once its index entry is synced, so the size of the index bounds what they have had.
+The node now starts if it can read each of those entries from the segment or from the index, and ignores the rest (`TestUnreadableEndOfOneFilePreventsNoStart`).
+
+**What still stops a start, and why.** The loss of both copies of the manifest, or after a crash of both the record and the index entry of a tip in the last segment.
+Readers may have had that tip, and it may be readable again later. A node that continued would deliver it twice or lose it, so it leaves that choice to its user.

@@ -15,3 +15,5 @@ with up to 16 entries each, and a desk that has an unlisted entry forwards it on
 Tokens may not suffice before the entries expire, so every upgraded desk there still records a gap, from its last complete moment until most relays follow the chain. That gap may cover nothing.
 
 Tests: the fault test `OperatorUpgradesFirstUnderPermanentTokens`, `TestUpgradedDeskSpendsItsTokensOnWhatTheImportLacks`, `TestUpgradeUnderPermanentTokensGivesAGapOnceMostRelaysFollowTheChain`, and `TestUpgradedDeskPoolsEveryEntryThatTheImportLacks`, with 40,000 entries, token mode and a crash.
+
+**Open.** An entry whose hour closes before a token is free for it stays lost, with that gap. `TestUpgradedDeskWithoutTokensOffersWhatTheImportLacksBeforeItExpires` is expected to fail.

@@ -7,14 +7,13 @@
 **Fix.** [The archive](retention-undoes-retraction.md) keeps an unwritten chunk in memory. The store writes it right after the removal has freed space, repeats that every second, and warns `storage_failed` meanwhile.
 
 **Second fix.** If another program took the freed space first, and the node stopped before any was free again, the amendment was still lost. Retention now removes nothing until the chunks are written,
-for which its reserve holds the size of the last chunk and a sixteenth of the log's more, up to 512 KiB. It does not wait for the file of the budgets, because a secret's holder has that count too.
+for which its reserve holds the size of the last chunk and a sixteenth of the log's more. It does not wait for the file of the budgets, because a secret's holder has that count too.
 
 An independent test lost a retraction again while the reserve omitted that chunk, at desks whose own small log had filled the disk. The chunks now also get the freed space before any commit (`TestReserveOfASmallLogHoldsTheLastChunk`).
 
-**Rejected.** Waiting without a reserve would keep a disk full that the log itself has filled. A reserve for any flood of amendments would need up to 20 MiB.
+**Third fix.** A removal with more amendments than the reserve held still preceded their write. Retention now always waits. Each segment counts the bytes of its records that claim to be amendments, and the reserve
+holds those too, up to the 20 MiB of a whole new archive. A fixed reserve of that size would not fit on small disks.
 
-**Tests.** `TestUnwritableArchiveLosesNoRetractionAndIsReported`, `TestRestartWithAnUnwritableArchiveLosesNoRetraction` and `TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds`.
+**Tests.** `TestUnwritableArchiveLosesNoRetractionAndIsReported`, `TestRestartWithAnUnwritableArchiveLosesNoRetraction`, `TestRetentionFreesAFullDiskOnlyAfterItHasArchivedTheAmendments` and `TestRetentionAwaitsTheArchiveIfAnotherProgramTakesTheReserve`.
 
-**Cost.** That much disk. A fixed 512 KiB failed `BurstExceedsTheDisk`, whose disk has 2 MiB.
-
-**Limit.** If one removal on a full disk changes more of the chunks than this process has been able to reserve, and over 32 KiB, it precedes their write as before.
+**Cost.** Up to 20 MiB of disk, and an unused field of the manifest. If the reserve had no room to grow, or another program takes it, the disk stays full until its user frees space. The node warns `storage_failed` meanwhile.

@@ -17,8 +17,9 @@ the progress holds the highest serial that has been in force. The node waits for
 **A bug of this fix.** At first, any missing roster stopped a node's tips. In the random schedule 91500192, 12 of 32 nodes lacked one for up to 55 s, and with uplinks of 3 Mbit/s the backlog then delayed answers by minutes, with 4 of 4 seeds.
 Most rosters only rotate keys, so the rule now needs a possible revocation (`TestNodeServesMessagesWhileItLacksARosterThatRevokesNobody`). The simulator's updates now carry their empty list, as the operator's do. With a revocation, that delay remains possible.
 
-**Limit.** The progress is stored at the roster's activation. If that write fails too while the log's appends succeed, a restarted relay serves those appended tips until its first link to a node with the roster.
+**Second fix.** The serial was stored with the progress, so a relay whose appends succeeded while its manifest failed served those tips after a restart. So did one that restarted during the roster's download.
+The log now syncs no entry before its manifest has the serial, and a node raises that serial as soon as it knows that it lacks a revocation.
 
-**Tests.** `TestRosterIsAppliedWhileItCannotBeStored`, `TestNodeServesNoMessageWhileItLacksTheRosterInForce` and `TestRestartedNodeServesNoMessageBeforeItHasItsEarlierRoster`.
+**Tests.** `TestRosterIsAppliedWhileItCannotBeStored`, `TestNodeServesNoMessageWhileItLacksTheRosterInForce`, `TestRestartedNodeServesNoMessageBeforeItHasItsEarlierRoster`, `TestNoEntryIsSyncedBeforeTheSerialOfItsRoster` and `TestNodeThatRestartsDuringTheDownloadOfARosterServesNoMessage`.
 
-**Cost.** 8 bytes of the manifest. A relay that lacks a revocation counts as one that withholds, which includes one that warns `upgrade_required`.
+**Cost.** 8 bytes of the manifest. After a new roster, delivery pauses while the manifest cannot be written. A relay that lacks a revocation counts as one that withholds, which includes one that warns `upgrade_required`.

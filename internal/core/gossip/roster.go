@@ -75,8 +75,11 @@ func (gossip *Gossip) checkRoster(now clock.Instant) {
 	if gossip.earlierSerial > 0 && gossip.hasQuorumForOwnRoster() {
 		gossip.earlierSerial = 0
 	}
-	wasOutdated := gossip.isRosterOutdated
-	gossip.isRosterOutdated = gossip.Rosters.GetNewest().Serial < gossip.earlierSerial || gossip.Rosters.LacksRevocation(now.Network)
+	wasOutdated, lacksRevocation := gossip.isRosterOutdated, gossip.Rosters.LacksRevocation(now.Network)
+	if lacksRevocation {
+		gossip.Inbox.RaiseRosterSerial(gossip.Rosters.GetNewest().Serial + 1)
+	}
+	gossip.isRosterOutdated = gossip.Rosters.GetNewest().Serial < gossip.earlierSerial || lacksRevocation
 	if wasOutdated && !gossip.isRosterOutdated {
 		gossip.markActive(now.Local)
 	}

@@ -133,6 +133,21 @@ func TestNodeServesNoMessageWhileItLacksTheRosterInForce(t *testing.T) {
 	n.assertLogs(n.peers, released...)
 }
 
+func TestNodeThatRestartsDuringTheDownloadOfARosterServesNoMessage(t *testing.T) {
+	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)
+	relay, revoked, next := n.peers[0], n.peers[1], rostertest.SignUpdate(t, other.Operator, other.Roster, nil)
+	n.now.Network = max(n.now.Network, next.GetActivation())
+	n.run(2 * redialDelay)
+	n.setRosterOffers(relay, next.Certificate())
+	n.release(relay, n.signChain(1)...)
+	n.run(time.Second)
+	relay.tcpSide, revoked.tcpSide = 1, 1
+	n.start(relay.Self)
+	n.start(revoked.Self)
+	n.run(20 * time.Second)
+	n.assertLogs(n.peers[1:2])
+}
+
 // The relay has used a roster that it could not store. After its restart, it first reaches only a desk which that roster revokes.
 func TestRestartedNodeServesNoMessageBeforeItHasItsEarlierRoster(t *testing.T) {
 	n, other := newNetwork(t), rostertest.NewNetwork(t, peerCount, nil)

@@ -76,7 +76,7 @@ type Progress struct {
 	Forks       Forks
 	// CatchUps are in ascending order of both fields.
 	CatchUps []CatchUp
-	// RosterSerial is the highest that has been in force at the node. That roster may not have been stored.
+	// RosterSerial is the highest under which the node may have received messages. That roster may not have been stored.
 	RosterSerial uint64
 }
 
@@ -166,6 +166,7 @@ type Log interface {
 
 	// SetProgress stores progress within 30 s, at once if isUrgent, and at a clean stop. It
 	// becomes durable only after the entries before its LogEnd and all earlier checkpoints.
+	// Its RosterSerial becomes durable before any later entry.
 	SetProgress(progress *Progress, isUrgent bool)
 	// StoredProgress returns the latest durable value, which is the zero Progress in a new log.
 	// On a full disk, the log may have advanced its LogEnd by adding early keys.

@@ -25,6 +25,8 @@ type persistence struct {
 	isSaveUrgent bool
 	// forgottenHour is the last value passed to Log.ForgetHoursBefore.
 	forgottenHour message.Hour
+	// rosterSerial is the highest argument of RaiseRosterSerial.
+	rosterSerial uint64
 }
 
 func (inbox *Inbox) restoreProgress(stored *Progress) {
@@ -105,6 +107,14 @@ func (inbox *Inbox) SetRoster(next *roster.Roster) {
 	}
 }
 
+// RaiseRosterSerial says that further messages may come from a network with that roster, which the node lacks.
+func (inbox *Inbox) RaiseRosterSerial(serial uint64) {
+	if serial > inbox.persistence.rosterSerial && !inbox.IsRestoring() {
+		inbox.persistence.rosterSerial = serial
+		inbox.saveProgress(true)
+	}
+}
+
 func (inbox *Inbox) saveProgressIfDue() {
 	if state := &inbox.persistence; state.isSaveUrgent || inbox.now.Local >= state.nextSaveAt {
 		inbox.saveProgress(state.isSaveUrgent)
@@ -133,6 +143,6 @@ func (inbox *Inbox) saveProgress(isUrgent bool) {
 		OpenGaps: slices.Clone(inbox.openGaps), EarlyKeys: earlyKeys, RetentionMarks: slices.Clone(inbox.retention),
 		Migrated: inbox.migrated.clone(), MayHaveSkips: inbox.skips.mayHaveSkips, SkipEnd: inbox.skips.end, Void: inbox.void.clone(),
 		EvictedKeys: slices.Clone(inbox.earlyKeys.evicted), Forks: inbox.forks.clone(), CatchUps: slices.Clone(inbox.history.catchUps),
-		RosterSerial: max(inbox.Roster.Serial, inbox.Log.StoredProgress().RosterSerial),
+		RosterSerial: max(inbox.Roster.Serial, inbox.persistence.rosterSerial, inbox.Log.StoredProgress().RosterSerial),
 	}, isUrgent)
 }

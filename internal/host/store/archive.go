@@ -88,24 +88,6 @@ func (log *diskLog) limitRemoval(start inbox.Position) inbox.Position {
 	return first
 }
 
-// awaitChunks returns an error while retention must wait for the unwritten chunks. On a full disk it waits
-// only for what the reserve can hold, so that a flood of amendments cannot keep the disk full.
-func (log *diskLog) awaitChunks() error {
-	err := log.writeArchiveFiles(isChunkWrite)
-	log.archive.mutex.Lock()
-	defer log.archive.mutex.Unlock()
-	size := 0
-	for name, data := range log.archive.changes {
-		if isChunkWrite(name, data) {
-			size += len(*data)
-		}
-	}
-	if int64(size) > max(log.archiveReserveSize, reserveStepSize/2) && isDiskFull(err) {
-		return nil
-	}
-	return err
-}
-
 func isChunkWrite(name string, data *[]byte) bool { return data != nil && name != budgetsName }
 
 func (log *diskLog) runArchiver(archiver Archiver, first, end inbox.Position) {

@@ -138,6 +138,9 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 			return 0, err
 		}
 	}
+	if err := log.saveRosterSerial(); err != nil {
+		return 0, err
+	}
 	updated := log.writer.segment
 	first, offset, output := updated.getEnd(), updated.Size, log.writeBuffer[:0]
 	if updated.Count == 0 {
@@ -154,7 +157,9 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 		start := len(output)
 		output = record{entry, updated.getEnd(), first}.appendTo(output, updated.Seed)
 		index = append(index, newIndexEntry(entry, updated.Size, len(output)-start))
-		updated.Count++
+		if updated.Count++; entry.message != nil && entry.message.ClaimsAmendment() {
+			updated.AmendmentSize += int64(len(output) - start)
+		}
 		updated.Size, updated.LastAppendTime = offset+int64(len(output)), entry.appendTime
 		if log.isSegmentFull(updated) {
 			break

@@ -218,6 +218,18 @@ func TestOpenSurvivesTheLossOfEitherPageOfTheManifest(t *testing.T) {
 	}
 }
 
+func TestOpenSurvivesATruncatedSecondCopyOfTheManifest(t *testing.T) {
+	for _, size := range []int{4096, 4097, 6000, 8191} {
+		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+			messages := appendMessages(disk.Log(), 3, 10)
+			requireNoError(t, disk.Close())
+			disk.files.modifyFile(disk.log.getPath(manifestName), func(data []byte) []byte { return data[:size] })
+			disk.Store = openStore(t, testDirectory, disk.options)
+			requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
+		})
+	}
+}
+
 // Open deletes the files that the manifest does not list, so it must first make
 // that manifest durable.
 func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
@@ -274,5 +286,11 @@ func TestUndeletableFilePreventsNeitherTheStartNorOtherDeletions(t *testing.T) {
 		disk.Store = openStore(t, testDirectory, disk.options)
 		advanceTime(time.Second)
 		requireError(t, disk.Err(), syscall.EPERM)
+
+		history := newMessage(20, 1, 10)
+		disk.log.MarkHistory(history.Fingerprint(), 0)
+		disk.Log().AppendMessage(history, 0)
+		advanceTime(time.Minute)
+		requireEqual(t, "the history's file exists", disk.files.cached[disk.log.getPath(historyName)] != nil, true)
 	})
 }

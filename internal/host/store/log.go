@@ -47,12 +47,10 @@ type diskLog struct {
 	waitBudget            waitBudget
 
 	// These belong to the maintenance goroutine.
-	reserveSize    int64
-	isUsingReserve bool
-	// archiveReserveSize is the most that the reserve has held for the archive.
-	archiveReserveSize int64
-	hasGarbage         bool
-	retiredKeyFiles    []*keyFile
+	reserveSize     int64
+	isUsingReserve  bool
+	hasGarbage      bool
+	retiredKeyFiles []*keyFile
 
 	// reserveMutex keeps commits from taking the space that the reserve has released.
 	reserveMutex sync.Mutex

@@ -21,9 +21,11 @@ func (log *diskLog) runMaintenance() {
 	for {
 		err := errors.Join(log.maintainWithReserve(), log.flushArchive())
 		log.setFailure(&log.maintenanceErr, err)
+		if !isDiskFull(err) {
+			log.saveHistory()
+		}
 		delay, interruption := retryInterval, signal(nil)
 		if err == nil {
-			log.saveHistory()
 			delay, interruption = log.getProgressDelay(), log.maintenanceSignal
 		}
 		select {
@@ -72,7 +74,7 @@ func (log *diskLog) maintain() error {
 	log.closeRetiredKeyFiles()
 	log.updateKeyFilters()
 	if retainedStart = log.limitRemoval(retainedStart); retainedStart > log.Start() {
-		if err := log.awaitChunks(); err != nil {
+		if err := log.writeArchiveFiles(isChunkWrite); err != nil {
 			retainedStart, keyErr = log.Start(), errors.Join(keyErr, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -119,8 +120,21 @@ func (log *diskLog) readManifest() (root manifest, version uint32, err error) {
 		if errors.Is(err, ErrWrongNetwork) {
 			break
 		}
+		if first, firstErr := decodeManifest(log.options.Network, cutSecondCopy(data)); firstErr == nil {
+			return first, readFileVersion(data), nil
+		}
 	}
 	return manifest{}, 0, err
+}
+
+// cutSecondCopy returns data up to the page at which its start repeats, or nil. A truncated file has only a part of that copy.
+func cutSecondCopy(data []byte) []byte {
+	for offset := manifestPageSize; offset < len(data); offset += manifestPageSize {
+		if bytes.HasPrefix(data, data[offset:]) {
+			return data[:offset]
+		}
+	}
+	return nil
 }
 
 // writeManifest makes the current manifest durable.
@@ -129,7 +143,9 @@ func (log *diskLog) writeManifest() error {
 	defer log.manifestMutex.Unlock()
 
 	log.mutex.Lock()
-	root := log.root.clone()
+	root, staged := log.root.clone(), log.root.progress
+	root.progress = new(*staged)
+	root.progress.RosterSerial = max(staged.RosterSerial, log.progress.rosterSerial, log.progress.savedRosterSerial)
 	log.mutex.Unlock()
 
 	if err := replaceFile(log.files, filepath.Join(log.directory, manifestName), slices.Repeat(root.encode(log.options.Network), manifestCopyCount), fileMode); err != nil {
@@ -138,6 +154,6 @@ func (log *diskLog) writeManifest() error {
 
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	log.saved, log.progress.stored = root.manifestHeader, root.progress
+	log.saved, log.progress.stored, log.progress.savedRosterSerial = root.manifestHeader, staged, root.progress.RosterSerial
 	return nil
 }

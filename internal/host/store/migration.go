@@ -33,13 +33,17 @@ func decodeManifestV1(input *decoder) manifest {
 	if header.RefusedFrom != 0 {
 		header.CompleteUntil = min(header.CompleteUntil, header.RefusedFrom)
 	}
-	return manifest{
+	root := manifest{
 		manifestHeader{header.Salt, header.Start, header.RemovedUntil, header.IndexedEnd, header.FirstIndexedHour, header.FirstIndexedHour},
 		decodeList[epoch](input), decodeList[segment](input), decodeList[keyFileInfo](input), nil,
 		&inbox.Progress{Migrated: inbox.Migrated{
 			CompleteUntil: header.CompleteUntil, MissedUntil: header.MissedUntil, ChannelGaps: decodeList[inbox.Gap](input),
 		}},
 	}
+	for index := range root.segments {
+		root.segments[index].AmendmentSize = 0 // Version 1 has a wall time there.
+	}
+	return root
 }
 
 // migrateProgress extends that Progress over the entries from listedEnd on, which recovery has found.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -109,6 +111,27 @@ func TestUpgradedDeskSpendsItsTokensOnWhatTheImportLacks(t *testing.T) {
 		requireEqual(t, "token count", d.tokenCount, 3)
 		d.listMessages(channel...)
 		d.requireEntries("", "a1 a2 a3 missed:0")
+	})
+}
+
+func TestUpgradedDeskWithoutTokensOffersWhatTheImportLacksBeforeItExpires(t *testing.T) {
+	runDesk(t, func(t *testing.T, d *desk) {
+		d.Log().AppendMessage(signChannel("earlier")[0], d.now.Network)
+		d.network.Roster = rostertest.NewRosterWithTokens(t, 4, roster.TokenKey{Modulus: [256]byte{0x80}}, func(parameters *roster.Parameters) { parameters.TokenThresholdPercent = 0 })
+		d.upgradeDesk(d.now.Network, 0)
+		pooledCount := 0
+		for round := range 20 {
+			if round == 10 {
+				d.header.FirstOpenHour, d.tokenCount = deskHour+1, 5
+			}
+			d.listMessages()
+			pooledCount += d.inbox.CountPooled()
+		}
+		var violation error
+		if pooledCount == 0 {
+			violation = errors.New("the entry's hour has closed before any desk has offered it")
+		}
+		knownbug.ExpectFailure(t, "early-importer-misses-tips", violation)
 	})
 }
 

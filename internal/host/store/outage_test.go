@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -123,6 +124,53 @@ func TestRecoveryTruncatesNothingThatItCannotRead(t *testing.T) {
 		requireError(t, err, fault.errno)
 		disk.reopenStore()
 		requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
+	})
+}
+
+// A power loss can tear the sector that is being written.
+func TestUnreadableEndOfOneFilePreventsNoStart(t *testing.T) {
+	for _, suffix := range []string{segmentSuffix, indexSuffix} {
+		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+			messages := appendMessages(disk.Log(), 4, 10)
+			advanceTime(time.Second)
+			killStore(t, disk.Store, disk.files)
+			disk.files.modifyFile(disk.files.findPaths(segmentSuffix)[0], func(data []byte) []byte { return append(data, make([]byte, 5000)...) })
+			disk.startFault(readFault{syscall.EIO, []string{suffix}})
+			disk.Store = openStore(t, testDirectory, disk.options)
+			requireEqual(t, "End", disk.Log().End(), 4)
+			requireKeys(t, disk.Log(), messages)
+			messages = append(messages, appendMessages(disk.Log(), 2, 10)...)
+			disk.reopenStore()
+			requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
+		})
+	}
+}
+
+func TestNoEntryIsSyncedBeforeTheSerialOfItsRoster(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		appendMessages(disk.Log(), 1, 10)
+		advanceTime(time.Second)
+		disk.files.setFault(func(_ operation, path string) error {
+			if strings.Contains(path, manifestName) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		disk.Log().SetProgress(&inbox.Progress{LogEnd: 1, RosterSerial: 7}, true)
+		appendMessages(disk.Log(), 1, 10)
+		advanceTime(time.Minute)
+		killStore(t, disk.Store, disk.files)
+		disk.Store = openStore(t, testDirectory, disk.options)
+		requireEqual(t, "End without the serial", disk.Log().End(), 1)
+
+		appendMessages(disk.Log(), 1, 10)
+		disk.Log().SetProgress(&inbox.Progress{LogEnd: 1 << 20, RosterSerial: 7}, true) // It never becomes storable.
+		appendMessages(disk.Log(), 1, 10)
+		advanceTime(time.Minute)
+		killStore(t, disk.Store, disk.files)
+		disk.Store = openStore(t, testDirectory, disk.options)
+		requireEqual(t, "End", disk.Log().End(), 3)
+		requireEqual(t, "RosterSerial", disk.Log().StoredProgress().RosterSerial, 7)
 	})
 }
 

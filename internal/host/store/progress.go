@@ -29,6 +29,8 @@ type progressState struct {
 	lastSerial, urgentSerial, stagedSerial uint64
 	saveTime                               time.Time
 	stored                                 *inbox.Progress
+	// rosterSerial is the highest Progress.RosterSerial that was set, and savedRosterSerial that of the durable manifest.
+	rosterSerial, savedRosterSerial uint64
 }
 
 func (state *progressState) getStorable() *inbox.Progress {
@@ -45,6 +47,7 @@ func (log *diskLog) SetProgress(progress *inbox.Progress, isUrgent bool) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	state := &log.progress
+	state.rosterSerial = max(state.rosterSerial, progress.RosterSerial)
 	if state.lastSerial++; isUrgent {
 		state.urgentSerial = state.lastSerial
 	}
@@ -58,6 +61,17 @@ func (log *diskLog) updateStorableProgressLocked() {
 		state.unsynced = slices.Delete(state.unsynced, 0, 1)
 		log.maintenanceSignal.send()
 	}
+}
+
+// saveRosterSerial precedes a commit, whose entries may have arrived under a roster that the node cannot store.
+func (log *diskLog) saveRosterSerial() error {
+	log.mutex.Lock()
+	isSaved := log.progress.savedRosterSerial >= log.progress.rosterSerial
+	log.mutex.Unlock()
+	if isSaved {
+		return nil
+	}
+	return log.writeManifest()
 }
 
 // extendProgress lets retention free a full disk on which the entries of the next Progress do not fit. It

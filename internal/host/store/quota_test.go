@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 )
 
 // quotaFileSystem writes as much as fits into capacity bytes.
@@ -106,18 +108,35 @@ func TestBacklogOfAHangingDiskIsRetainedFromItsCommitOn(t *testing.T) {
 	})
 }
 
-func TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds(t *testing.T) {
-	for _, entryCount := range []int{64, 200} { // A full chunk, and a flood.
+// openArchivingStore returns a store whose archive gets amendmentCount amendments from a full disk's log, which has those and 1,500 other messages.
+func openArchivingStore(t *testing.T, files quotaFileSystem, amendmentCount int) *Store {
+	payload := slices.Concat(make([]byte, 3900), []byte{message.FrameKindRetraction}, make([]byte, message.FrameTrailerSize-len(message.FrameMagic)), []byte(message.FrameMagic))
+	store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
+	var amendments []Entry
+	for index := range amendmentCount {
+		amendment, err := message.ParseTrusted(testNetwork, slices.Concat(newMessage(index, 1, 1).Bytes(), payload))
+		requireNoError(t, err)
+		store.Log().AppendMessage(amendment, 0)
+		amendments = append(amendments, Entry{Message: amendment})
+	}
+	appendMessages(store.Log(), 1500, 4096)
+	advanceTime(time.Minute)
+	requireNoError(t, store.Close())
+	store = openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
+	store.SetArchiver(func(context.Context, inbox.Position, inbox.Position) ([]inbox.Position, error) {
+		store.WriteChunk(0, amendments)
+		return nil, nil
+	})
+	requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
+	return store
+}
+
+func TestRetentionFreesAFullDiskOnlyAfterItHasArchivedTheAmendments(t *testing.T) {
+	for _, amendmentCount := range []int{64, 1000} { // A full chunk, and a flood.
 		synctest.Test(t, func(t *testing.T) {
-			files := quotaFileSystem{newMemoryFileSystem(), 8 << 20}
-			store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
-			store.SetArchiver(func(context.Context, inbox.Position, inbox.Position) ([]inbox.Position, error) {
-				store.WriteChunk(0, slices.Repeat([]Entry{{Message: newMessage(0, 1, 4096)}}, entryCount))
-				return nil, nil
-			})
-			appendMessages(store.Log(), 1500, 4096)
-			advanceTime(time.Minute)
-			requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
+			files := quotaFileSystem{newMemoryFileSystem(), 24 << 20}
+			store := openArchivingStore(t, files, amendmentCount)
+			defer func() { requireNoError(t, store.Close()) }()
 			var isArchivedFirst atomic.Bool
 			files.setFault(func(called operation, path string) error {
 				if called == operationRemove && filepath.Ext(path) == segmentSuffix {
@@ -127,11 +146,31 @@ func TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds(t *testing.T
 			})
 			allowRetention(store.Log(), clock.Network(1_000_000*time.Hour))
 			advanceTime(time.Minute)
-			requireEqual(t, "Start", store.Log().Start(), 1500)
-			requireEqual(t, "the chunk precedes the deletion", isArchivedFirst.Load(), entryCount == 64)
-			requireNoError(t, store.Close())
+			requireEqual(t, "Start", store.Log().Start(), store.Log().End())
+			requireEqual(t, "the chunk precedes the deletion", isArchivedFirst.Load(), true)
 		})
 	}
+}
+
+func TestRetentionAwaitsTheArchiveIfAnotherProgramTakesTheReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := quotaFileSystem{newMemoryFileSystem(), 24 << 20}
+		store := openArchivingStore(t, files, 1000)
+		defer func() { requireNoError(t, store.Close()) }()
+		files.setFault(func(_ operation, path string) error {
+			if strings.Contains(path, archiveDirectoryName) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		allowRetention(store.Log(), clock.Network(1_000_000*time.Hour))
+		advanceTime(time.Minute)
+		start := store.Log().Start()
+		files.setFault(nil)
+		advanceTime(time.Minute)
+		requireEqual(t, "Start while the archive is unwritable", start, 0)
+		requireEqual(t, "Start afterwards", store.Log().Start(), store.Log().End())
+	})
 }
 
 func TestReserveOfASmallLogHoldsTheLastChunk(t *testing.T) {

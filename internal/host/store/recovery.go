@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -70,6 +71,7 @@ func (log *diskLog) load() error {
 		}
 	}
 	log.progress.stored, log.progress.saveTime = log.root.progress, time.Now()
+	log.progress.savedRosterSerial = log.root.progress.RosterSerial
 	log.splitEpochsAtLostKeys()
 	log.root.epochs = appendEpoch(log.root.epochs, end)
 	if err := log.loadRecentKeys(); err != nil {
@@ -145,8 +147,9 @@ func (log *diskLog) createManifest() error {
 //
 // The manifest, an index entry or a later batch each prove that an entry was
 // synced; such an entry keeps its position even if it is unreadable. Of the other
-// entries, those before the first invalid record are kept. It fails, and changes nothing,
-// if the result depends on bytes that cannot be read.
+// entries, those before the first invalid record are kept. Readers get an entry only after its index
+// entry is synced, so a bad page beyond the index's end hides nothing that they have had. It fails,
+// and changes nothing, if one that they may have had can be read from neither file.
 func (log *diskLog) recoverSegment(last *segment) error {
 	maxCount, fileSizes := int64(last.Count), map[string]int64{}
 	for suffix, minEntrySize := range map[string]int64{segmentSuffix: recordHeaderSize, indexSuffix: indexEntrySize} {
@@ -169,9 +172,9 @@ func (log *diskLog) recoverSegment(last *segment) error {
 			}
 		}
 	}
-	syncedEnd, err := log.scanRecords(*last, entries)
-	if err != nil {
-		return err
+	syncedEnd, scanErr := log.scanRecords(*last, entries)
+	if scanErr != nil && !isBadPage(scanErr) {
+		return scanErr
 	}
 	provenCount = max(provenCount, int(syncedEnd-last.First))
 	count := provenCount
@@ -179,8 +182,11 @@ func (log *diskLog) recoverSegment(last *segment) error {
 		count++
 	}
 	entries = entries[:count]
-	if indexErr != nil && (count == 0 || slices.ContainsFunc(entries, isUnknown) || entries[count-1].getEndOffset() < fileSizes[segmentSuffix]) {
-		return indexErr
+	isIndexLonger := fileSizes[indexSuffix] >= last.getIndexOffset(last.First+inbox.Position(count)+1)
+	isIndexCut := last.Count > 0 && fileSizes[indexSuffix] < last.getIndexOffset(last.getEnd())
+	hasTail := scanErr != nil || count == 0 || entries[count-1].getEndOffset() < fileSizes[segmentSuffix]
+	if pageErr := cmp.Or(scanErr, indexErr); pageErr != nil && (slices.ContainsFunc(entries, isUnknown) || hasTail && (isIndexLonger || isIndexCut)) {
+		return pageErr
 	}
 	log.markLostEntries(*last, entries)
 	if count > int(last.Count) {
@@ -192,7 +198,7 @@ func (log *diskLog) recoverSegment(last *segment) error {
 	if provenCount < count {
 		unprovenOffset = int64(entries[provenCount].offset)
 	}
-	if err := log.resyncSegment(*last, unprovenOffset); err != nil {
+	if err := log.resyncSegment(*last, unprovenOffset, scanErr != nil); err != nil {
 		return err
 	}
 	if indexedPrefixCount < count {
@@ -206,7 +212,8 @@ func (log *diskLog) recoverSegment(last *segment) error {
 
 // resyncSegment truncates a segment to its Size, and writes the records from
 // offset on again: after a failed sync they may exist in the page cache alone.
-func (log *diskLog) resyncSegment(last segment, offset int64) error {
+// It leaves a tail with a bad page, which a truncation would have to read.
+func (log *diskLog) resyncSegment(last segment, offset int64, hasBadPage bool) error {
 	records, err := log.files.openFile(log.getPath(last.getName(segmentSuffix)), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -219,7 +226,7 @@ func (log *diskLog) resyncSegment(last segment, offset int64) error {
 	if err != nil {
 		return err
 	}
-	if fileSize > last.Size {
+	if fileSize > last.Size && !hasBadPage {
 		log.options.Logger.Info("truncating an incomplete inbox write", "file", last.getName(segmentSuffix), "byte_count", fileSize-last.Size)
 		if err := records.Truncate(last.Size); err != nil {
 			return err

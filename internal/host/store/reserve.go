@@ -16,8 +16,8 @@ const (
 	reserveStepSize = 64 << 10
 	// keyFileOverhead covers the header, a partial block, the fence pointers and the parity.
 	keyFileOverhead = 4 * keyBlockSize
-	// The archive gets room for a copy of its last chunk, and for one part in retentionGranularity of the log.
-	maxArchiveReserveSize = 512 << 10
+	// maxArchiveReserveSize holds a whole new archive.
+	maxArchiveReserveSize = 20 << 20
 )
 
 // maintainWithReserve is maintain, repeated with the reserve's space if a full disk blocks retention.
@@ -28,7 +28,6 @@ func (log *diskLog) maintainWithReserve() error {
 		defer log.reserveMutex.Unlock()
 		log.reserveSize, log.isUsingReserve = 0, true
 		err = errors.Join(removeIfExists(log.files, log.getPath(reserveName)), log.maintain())
-		_ = log.writeArchiveFiles(isChunkWrite) // Commits would take the freed space first. runMaintenance reports a failure.
 		log.isUsingReserve = false
 	}
 	if err == nil {
@@ -62,6 +61,8 @@ func (log *diskLog) getRequiredReserveSize(archiveSize int64) int64 {
 	return int64(size/reserveStepSize+2) * reserveStepSize
 }
 
+// getArchiveReserveSize covers a copy of the last chunk and the log's amendments. One part in
+// retentionGranularity of the log is added for the amendments that are not counted yet.
 func (log *diskLog) getArchiveReserveSize() int64 {
 	log.archive.mutex.Lock()
 	size := log.archive.chunkSize
@@ -69,20 +70,15 @@ func (log *diskLog) getArchiveReserveSize() int64 {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	for _, listed := range log.root.segments {
-		size += listed.Size / retentionGranularity
+		size += listed.AmendmentSize + listed.Size/retentionGranularity
 	}
-	return min(max(size, log.archiveReserveSize), maxArchiveReserveSize)
+	return min(size, maxArchiveReserveSize)
 }
 
 // growReserve ignores a failure, since commits report a full disk and the next call tries again.
 func (log *diskLog) growReserve() {
-	archiveSize := log.getArchiveReserveSize()
-	size := log.getRequiredReserveSize(archiveSize)
-	if size > log.reserveSize {
+	if size := log.getRequiredReserveSize(log.getArchiveReserveSize()); size > log.reserveSize {
 		log.reserveSize += log.extendReserve(size - log.reserveSize)
-	}
-	if size <= log.reserveSize {
-		log.archiveReserveSize = archiveSize
 	}
 }
 

@@ -33,8 +33,8 @@ type segment struct {
 	// Size is the offset after the last record.
 	Size           int64
 	LastAppendTime clock.Network
-	// Version 1 of the manifest has a wall time here.
-	_ int64
+	// AmendmentSize is the least size of the records that claim to be amendments. Earlier releases stored 0, and a crash can lose the last ones.
+	AmendmentSize int64
 }
 
 func (listed segment) getEnd() inbox.Position { return listed.First + inbox.Position(listed.Count) }
