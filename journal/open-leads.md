@@ -47,9 +47,8 @@ From reading, unless a run is named:
 
 From reading, unless a run is named:
 
-- The archive never shrinks. It took half of a disk of 2 to 4 MB in one run, whose desks had not caught up 75 s after the load. Its reserve is 0 from a start until retention first succeeds.
+- The archive never shrinks. It took half of a disk of 2 to 4 MB in one run, whose desks had not caught up 75 s after the load.
 - `recordConflict` cuts a gap at the node's own time, but records it as complete. If all nodes crash just after a fork's resumption, a holder below the floor may find no rival.
-- An undeletable obsolete file keeps `inbox/history` unsaved. A manifest that is truncated to anything but its half is refused.
 - After a crash, no tip can be cancelled.
 - A sender that restarts while `--discard-history` lists a long history again may end its channels.
 - Near `fault_bound`, false losses of the majority defer a desk's pending tips. So may a restart of all nodes without a quorum.

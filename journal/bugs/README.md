@@ -341,6 +341,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A relay with a lost host's longer roster ignored all updates](longer-lost-roster-strands-relay.md)
 - [`send` gave up on an accepted tip](lost-acceptance-becomes-unknown.md)
 - [A restart could change the order under an open search](lost-history-reorders-search.md)
+- [Relays that only lost their neighbors caused a needless gap](lost-links-cause-a-gap.md)
 - [Relays that had lost their logs never became ready](lost-logs-block-the-gap-vote.md)
 - [A tip whose two repeats were lost stayed pending for good](lost-repeats-strand-tip.md)
 - [Lost reports counted as failed hops](lost-reports-lower-hop-success.md)
@@ -396,6 +397,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A feed whose predecessor the chain had lost stayed pending without end](orphaned-feed-stays-pending.md)
 - [200 orphans a second caused strict mode](orphans-counted-repeatedly.md)
 - [The orphans of one member blocked an honest channel](orphans-fill-repair-slots.md)
+- [At a returning desk, a new tip waited for the history of other channels](other-channels-delay-a-new-tip.md)
 - [A program that kept the disk full took the erasure's reserve](other-writer-takes-erasure-reserve.md)
 - [Open: attempts can still show that a tip's desk went down](outage-shows-in-attempts.md)
 - [The times of a desk's disk writes named it as a sender](outbox-writes-name-sender.md)
@@ -686,6 +688,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An unconfirmed step of the wall clock activated a roster early](unconfirmed-step-activates-roster.md)
 - [An unconfirmed time made an acceptance early](unconfirmed-time-hastens-acceptance.md)
 - [Relays that joined together with small logs gave each other a gap](undecided-relays-confirm-each-other.md)
+- [An undeletable file kept the order of the history unsaved](undeletable-file-keeps-history-unsaved.md)
 - [An obsolete file that could not be deleted prevented the start](undeletable-file-prevents-start.md)
 - [An undo listed a directory key that the host had erased](undo-lists-erased-directory-key.md)
 - [After an undo, a running relay's join registered an untested port](undo-registers-untested-port.md)
@@ -704,7 +707,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A new desk got a roster that no relay had](unspread-roster-reaches-new-desk.md)
 - [Relays that started while the directory node was cut off formed a second network](unspread-roster-splits-network.md)
 - [One member that offered a roster and withheld it kept desks busy](unsupplied-roster-stalls-desks.md)
-- [Open: four long fault tests have failed](untraced-long-fault-tests.md)
+- [Open: two long fault tests have failed](untraced-long-fault-tests.md)
 - [After the upgrade, an override of the first release blocked every roster](upgrade-blocks-publication.md)
 - [After the upgrade, one stored query disabled all watches](upgrade-disables-all-watches.md)
 - [After an upgrade on a full disk, the outbox did not fit its reserve](upgrade-exceeds-erasure-reserve.md)

@@ -11,3 +11,6 @@ A node replaces its oldest link every 2 minutes, so five colluders hold a tip on
 **Test.** `TestDeclinedMessageCountsAsPooledOnlyWhileMostOfThePresentLinksOfferIt`.
 
 **Cost.** 16 more bytes per declined tip. If running directories omit a tip for over a minute while four neighbors withhold it, such a desk repeats it, and other desks would not.
+
+**Open.** Five colluders still hold a tip until that replacement, and `TestMessageThatOnlyFiveColludersHaveOfferedStopsCountingAsPooled` is expected to fail. Fewer denials would trade that delay for a leak:
+if *k* denials cause a repeat, *k* colluding neighbors can withhold a tip that awaits its verdict, and a repeat then shows that this desk sent it. With a fifth colluding, 83% of the desks have one such neighbor, and 6% have four.

@@ -12,5 +12,6 @@ With 17 of 34 relays ahead and 10 behind, neither group could prove its time or 
 With the simulator's seeds 1 to 200, 11 runs failed before and none after.
 
 **Limit.** Nothing else merges two groups that are over a minute apart while neither has about 60% of the relays. Following the larger one was not built: beyond the fault bound, it would adopt the liars' time and expire tips.
+`TestSmallerGroupJoinsHalfOfTheRelays` is expected to fail.
 
 **Test.** The schedule `clocks-stay-unsynchronized`. It has seed 188, because the original seed, which passes too, refuses every tip before the restart.

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/lab/memorylog"
 	"treecast/internal/testutil/chaintest"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -120,4 +122,26 @@ func TestPeerThatIsAwayDuringTheReportOfAForkGetsOneGap(t *testing.T) {
 	if !absent.hasGapAt(releasedAt) || absent.log.End() != 2 {
 		t.Errorf("the log has %d entries; expected the common tip, and a gap at %d", absent.log.End(), releasedAt)
 	}
+}
+
+func TestHolderThatReturnsBelowTheFloorAfter64StallsCausesAGap(t *testing.T) {
+	n := newNetwork(t)
+	lost := n.signChain(1)[0]
+	releasedAt := n.forkChain(lost)
+	n.release(n.getDirectory(), n.signSingles(3)...)
+	for range 66 {
+		n.run(5 * time.Second)
+		n.isChainStopped = true
+		n.run(8 * time.Second)
+		n.isChainStopped = false
+	}
+	n.signer.RaiseFloor(len(n.signer.Checkpoints))
+	n.run(5 * time.Second)
+	n.start(0)
+	n.run(30 * time.Second)
+	var violation error
+	if checked := n.peers[1]; !checked.hasMessage(lost) && !checked.hasGapAt(releasedAt) {
+		violation = errors.New("peer 1 has neither the tip nor a gap")
+	}
+	knownbug.ExpectFailure(t, "fork-loses-tip-without-a-gap", violation)
 }

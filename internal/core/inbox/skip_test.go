@@ -1,6 +1,7 @@
 package inbox_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/propertytest"
 	"treecast/internal/testutil/rostertest"
 )
@@ -331,6 +333,21 @@ func TestDeclinedMessageCountsAsPooledOnlyWhileMostOfThePresentLinksOfferIt(t *t
 			t.Errorf("IsPooled is %t; expected %t", !isSpread, isSpread)
 		}
 	}
+}
+
+func TestMessageThatOnlyFiveColludersHaveOfferedStopsCountingAsPooled(t *testing.T) {
+	d := newBudgetedDesk(t, newNetworkWithNonRelay(t))
+	offered := d.signSingles(1, 100)[0]
+	for index := range 8 {
+		if d.AddHolder(d.now.Local, 1<<index, 8); index < 5 {
+			d.DeclineOffer(d.now.Local, d.GetKey(offered.Fingerprint()), false, 1<<index, 5)
+		}
+	}
+	var violation error
+	if d.runWithHeads(2 * time.Minute); d.IsPooled(offered.ID()) {
+		violation = errors.New("the message counts as pooled after 2 minutes without a verdict")
+	}
+	knownbug.ExpectFailure(t, "colluders-hold-declined-tip", violation)
 }
 
 func TestMessageInATimeGapStaysBehindTheChannelGapOfLaterSkips(t *testing.T) {

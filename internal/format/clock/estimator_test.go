@@ -1,6 +1,7 @@
 package clock_test
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/propertytest"
 )
 
@@ -283,4 +285,16 @@ func TestLargeMinorityOfWrongClocksCausesNoStep(t *testing.T) {
 	if stepCount > 0 {
 		t.Errorf("%d of 300 members adopted the wrong date", stepCount)
 	}
+}
+
+// Of 34 relays, 10 have this member's time, 17 are 93 s ahead and 7 are down.
+func TestSmallerGroupJoinsHalfOfTheRelays(t *testing.T) {
+	s := newSampler(1, 0)
+	s.absentShare = 7.0 / 34
+	s.addBatches(2400, 17.0/27, 93*time.Second)
+	var violation error
+	if s.getError() < time.Minute {
+		violation = errors.New("the member has kept its time for 20 minutes")
+	}
+	knownbug.ExpectFailure(t, "late-roster-splits-network-time", violation)
 }
