@@ -13,7 +13,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 - Within 10 minutes of a flash crowd, `sheddingCheck` ignores the next one until its average load recovers. Two crowds 130 s apart among 1,500 simulated peers lost nothing,
   but the median latency was 31 s with 304 busy, against 21 s with 538 on 5e65a64.
 - A restart forgets the feeds' limit.
-- The reserve frees one inode, where retention needs two.
 - On a nearly full disk, a client that submits without a pause may make most closures and acceptances share a failing write.
 
 ## Relays and anonymity

@@ -494,6 +494,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A renewed tip whose listing lay in a gap stayed in the pool](renewal-from-a-gap-stays-pooled.md)
 - [A renewed tip hid its undelivered predecessor](renewal-hides-failed-predecessor.md)
 - [An honest desk renewed a tip for an earlier hour, and nodes delivered it twice](renewal-lowers-hour-and-duplicates-tip.md)
+- [A reordered search misplaced gaps, and exceeded its limit](reordered-search-misplaces-gaps.md)
 - [A repeated correction was counted after its own first attempt](repeat-counts-its-own-attempt.md)
 - [The repeat of a correction reported the previous revision](repeat-gets-stale-revision.md)
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
@@ -531,6 +532,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A restored desk reused a channel's sequence](restored-outbox-reuses-sequence.md)
 - [A restored pending tip forked its channel](restored-pending-tip-forks-after-gap.md)
 - [Retention could not free a full disk](retention-cannot-free-full-disk.md)
+- [Retention could not free a disk without inodes](retention-lacks-inodes.md)
 - [A failed commit kept the disk full after retention had removed every entry](retention-leaves-disk-full.md)
 - [Retention undid a retraction](retention-undoes-retraction.md)
 - [A desk accepted a retired signing key as the join service](retired-key-serves-members.md)

@@ -48,10 +48,16 @@ func (log *diskLog) recordHistoryLocked(entry logEntry) {
 	for len(table.ranges) > 0 && table.ranges[0].End <= log.root.Start {
 		table.ranges = table.ranges[1:]
 	}
-	if count := len(table.ranges); count > 0 && table.ranges[count-1].CatchUpStart == table.catchUpStart && table.ranges[count-1].End == position {
-		table.ranges[count-1].End++
+	first := position
+	if unsynced := log.getUnsyncedLocked(); len(unsynced) > 0 && first > table.catchUpStart {
+		if gap := unsynced[len(unsynced)-1].gap; gap != nil && gap.IsChannelGap() && gap.Tag == entry.getTag() {
+			first-- // That gap belongs before the message.
+		}
+	}
+	if count := len(table.ranges); count > 0 && table.ranges[count-1].CatchUpStart == table.catchUpStart && table.ranges[count-1].End == first {
+		table.ranges[count-1].End = position + 1
 	} else if count < maxHistoryRangeCount {
-		table.ranges = append(table.ranges, historyRange{table.catchUpStart, position, position + 1})
+		table.ranges = append(table.ranges, historyRange{table.catchUpStart, first, position + 1})
 	}
 }
 

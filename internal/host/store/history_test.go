@@ -1,10 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 )
 
@@ -49,4 +51,15 @@ func TestInterruptedCatchUpKeepsItsHistoryBelowTheNewestTip(t *testing.T) {
 			requireEqual(t, "the order after the "+interruption, d.listPayloadsByAge(t), "later live missed2 missed1 before")
 		})
 	}
+}
+
+func TestChannelGapStaysBeforeItsMessageInTheHistory(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		appendMessages(disk.Log(), 1, 10)
+		successor := newMessage(1, 1, 10)
+		disk.Log().AppendGap(inbox.Gap{Tag: successor.Tag(), Sequence: 1}, 0)
+		disk.log.MarkHistory(successor.Fingerprint(), 0)
+		disk.Log().AppendMessage(successor, 0)
+		requireEqual(t, "the order", fmt.Sprint(orderByAge(disk.log.listHistory(3), 3)), "[{1 3} {0 1}]")
+	})
 }

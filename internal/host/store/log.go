@@ -48,6 +48,7 @@ type diskLog struct {
 
 	// These belong to the maintenance goroutine.
 	reserveSize     int64
+	spareCount      int
 	isUsingReserve  bool
 	hasGarbage      bool
 	retiredKeyFiles []*keyFile

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -192,5 +193,36 @@ func TestReserveOfASmallLogHoldsTheLastChunk(t *testing.T) {
 		start := store.Log().Start()
 		requireNoError(t, store.Close())
 		requireEqual(t, "Start", start, 10)
+	})
+}
+
+// inodeFileSystem holds at most maxFileCount files.
+type inodeFileSystem struct {
+	*memoryFileSystem
+	maxFileCount *atomic.Int64
+}
+
+func (files inodeFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
+	files.mutex.Lock()
+	isRefused := flag&os.O_CREATE != 0 && files.cached[path] == nil && int64(len(files.cached)) >= files.maxFileCount.Load()
+	files.mutex.Unlock()
+	if isRefused {
+		return nil, syscall.ENOSPC
+	}
+	return files.memoryFileSystem.openFile(path, flag, mode)
+}
+
+func TestRetentionWorksWithoutAFreeInode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := inodeFileSystem{newMemoryFileSystem(), new(atomic.Int64)}
+		files.maxFileCount.Store(1000)
+		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
+		defer func() { _ = store.Close() }()
+		appendMessages(store.Log(), 10, 10)
+		advanceTime(time.Minute)
+		files.maxFileCount.Store(int64(len(files.cached)))
+		allowRetention(store.Log(), clock.Network(2*time.Hour))
+		advanceTime(time.Minute)
+		requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 0)
 	})
 }

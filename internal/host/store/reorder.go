@@ -29,7 +29,7 @@ func (log *diskLog) listSearchRanges(search Search) ([]positionRange, error) {
 		return nil, err
 	}
 	until, err := log.resolveCursor(search.Until)
-	if err != nil {
+	if err != nil || search.Until != "" && until == 0 {
 		return nil, err
 	}
 	var ranges []positionRange
@@ -50,7 +50,7 @@ func (log *diskLog) listSearchRanges(search Search) ([]positionRange, error) {
 }
 
 // searchReordered is SearchEntries for a search with ReorderUntil. A GapRetention has no
-// position in that order, so it follows the oldest entry even if Visit has returned false.
+// position in that order, so the cursor of position 0 stands for it.
 func (store *Store) searchReordered(ctx context.Context, search Search) (nextCursor string, remainingCount uint64, err error) {
 	log := store.log
 	ranges, err := log.listSearchRanges(search)
@@ -70,6 +70,9 @@ func (store *Store) searchReordered(ctx context.Context, search Search) (nextCur
 		}
 	}
 	if start := log.Start(); err == nil && len(ranges) == 0 && start > 0 {
+		if !isVisiting {
+			return log.formatCursor(0), 0, nil
+		}
 		return store.SearchEntries(ctx, Search{Until: log.formatCursor(start), MaxEntryCount: 1, Visit: search.Visit})
 	}
 	if err != nil || len(ranges) == 0 {

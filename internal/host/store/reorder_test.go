@@ -51,19 +51,23 @@ func TestReorderedSearchVisitsEachEntryOnceAndHistoryLast(t *testing.T) {
 
 			var visited []inbox.Position
 			var removedCount uint64
+			var isVisiting bool
 			search := Search{
 				ReorderUntil: store.log.formatCursor(end), MaxEntryCount: rapid.Uint64Range(1, 50).Draw(t, "maxEntryCount"),
 				MayMatch: func(message.Tag, []byte) bool { return true },
 				Visit: func(entry Entry) bool {
+					requireEqual(t, "Visit has not returned false", isVisiting, true)
 					if next, _ := decodeCursor(entry.Cursor); entry.Gap == nil {
 						visited = append(visited, next.position-1)
 					} else {
 						removedCount += entry.Gap.EntryCount
 					}
-					return len(visited)%7 != 0
+					isVisiting = len(visited)%7 != 0
+					return isVisiting
 				},
 			}
 			for isFirst := true; isFirst || search.Until != ""; isFirst = false {
+				isVisiting = true
 				nextCursor, remainingCount, err := store.SearchEntries(t.Context(), search)
 				requireNoError(t, err)
 				requireEqual(t, "remaining count", int(remainingCount), len(expected)-len(visited))

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"io"
 	"os"
+	"strconv"
 )
 
 // Retention writes a key file, the archive and the manifest before it deletes anything. The reserve
@@ -16,6 +18,8 @@ const (
 	reserveStepSize = 64 << 10
 	// keyFileOverhead covers the header, a partial block, the fence pointers and the parity.
 	keyFileOverhead = 4 * keyBlockSize
+	// spareFileCount empty files hold the inodes for those writes.
+	spareFileCount = 7
 	// maxArchiveReserveSize holds a whole new archive.
 	maxArchiveReserveSize = 20 << 20
 )
@@ -23,16 +27,30 @@ const (
 // maintainWithReserve is maintain, repeated with the reserve's space if a full disk blocks retention.
 func (log *diskLog) maintainWithReserve() error {
 	err := log.maintain()
-	if isDiskFull(err) && log.isRemovalDue() {
+	if isDiskFull(err) {
+		if !log.isRemovalDue() {
+			return err
+		}
 		log.reserveMutex.Lock()
 		defer log.reserveMutex.Unlock()
-		log.reserveSize, log.isUsingReserve = 0, true
-		err = errors.Join(removeIfExists(log.files, log.getPath(reserveName)), log.maintain())
+		log.isUsingReserve = true
+		err = errors.Join(log.releaseReserve(), log.maintain())
 		log.isUsingReserve = false
 	}
-	if err == nil {
-		log.growReserve()
+	log.growReserve() // Also after an error, or commits would take the space that the next attempt needs.
+	return err
+}
+
+func (log *diskLog) getSparePath(index int) string {
+	return log.getPath(reserveName + "." + strconv.Itoa(index))
+}
+
+func (log *diskLog) releaseReserve() error {
+	err := removeIfExists(log.files, log.getPath(reserveName))
+	for index := range spareFileCount {
+		err = cmp.Or(err, removeIfExists(log.files, log.getSparePath(index)))
 	}
+	log.reserveSize, log.spareCount = 0, 0
 	return err
 }
 
@@ -79,6 +97,13 @@ func (log *diskLog) getArchiveReserveSize() int64 {
 func (log *diskLog) growReserve() {
 	if size := log.getRequiredReserveSize(log.getArchiveReserveSize()); size > log.reserveSize {
 		log.reserveSize += log.extendReserve(size - log.reserveSize)
+	}
+	for ; log.reserveSize > 0 && log.spareCount < spareFileCount; log.spareCount++ {
+		opened, err := log.files.openFile(log.getSparePath(log.spareCount), os.O_WRONLY|os.O_CREATE, fileMode)
+		if err != nil {
+			return
+		}
+		closeQuietly(opened)
 	}
 }
 
