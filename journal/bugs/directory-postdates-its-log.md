@@ -9,3 +9,6 @@
 **Fix.** Until the clock is synchronized, an entry's time is at most the chain's. Gaps and skips at a start had the same mistake. A minority's time is still bounded only by the host's clock, because the chain's stands still in a partition.
 
 **Test.** `TestHostClockAloneDatesNoEntryAfterTheHead`.
+
+**Open.** Nodes that share a fast clock and start in a minority synchronize with each other, and postdate what they exchange. They cannot tell that from a start after a long outage.
+The chain's time would then backdate new tips, and retention would remove them early. `TestMinorityWithAFastClockPostdatesNoLaterEntry` is expected to fail.

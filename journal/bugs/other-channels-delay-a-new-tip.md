@@ -5,11 +5,12 @@
 **Cause.** The test passed only if the desk's first heads listed no tip. Otherwise the last tips of eight large feeds counted as new, and the last 256 predecessors of [each](new-tips-wait-for-catch-up.md) as urgent.
 Those 8 MiB had lower positions than every later tip, so they were requested first, although none could be delivered before the rest of its feed. That rest then took all 4,096 slots of the backlog, in the order of positions.
 
-**Invariant.** A new tip waits for its own predecessors, for at most 1 MiB of other channels', and otherwise only for channels that have less left to download.
+**Invariant.** A new tip waits only for its own predecessors, and for those of channels that have less left to download.
 
-**Fix.** A channel's missing tips are urgent as a whole or not at all, and only while all urgent ones have at most 1 MiB. The others are requested channel by channel, smallest first.
-A smaller channel gets its slots at once, whatever larger ones hold.
+**Fix.** The desk first requests the new tips that lack no history, and then the predecessors channel by channel, smallest first. A smaller channel gets its slots at once, whatever larger ones hold.
+A channel with at most 1 MiB left precedes the offers, and the new tips that still wait for history.
 
-**Test.** `TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels`, in which the new tips followed 26 MB before. On real processes, the tip took 1 to 5 s in four runs.
+**Failed attempt.** At first, only 1 MiB of all channels together preceded the offers. A desk that lacked a few tips in each of 224 channels then spent its link on successors that it could not deliver.
+It held up to 1,300 of them, and `1600KbitWithChannels` failed in 2 of 3 runs.
 
-**Cost.** Beyond 1 MiB, short channels' predecessors follow the offered tips, where they used to precede them.
+**Test.** `TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels`, in which the new tips followed 26 MB before. RESULTS

@@ -159,8 +159,8 @@ func TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels(t *testing.T) {
 			downloadedSize += len(byFingerprint[fingerprint].Payload())
 		}
 	}
-	if downloadedSize > 2<<20 {
-		t.Errorf("the new messages follow %d bytes; expected at most 2 MiB", downloadedSize)
+	if downloadedSize > 1<<20 {
+		t.Errorf("the new messages follow %d bytes; expected at most 1 MiB", downloadedSize)
 	}
 }
 

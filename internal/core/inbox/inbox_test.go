@@ -1,6 +1,7 @@
 package inbox_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -355,6 +357,24 @@ func TestUnreadableEntryLeavesThePoolAndIsReplacedByARepeat(t *testing.T) {
 		t.Error("the repeat is not served")
 	}
 	d.assertLog(sent)
+}
+
+func TestMinorityWithAFastClockPostdatesNoLaterEntry(t *testing.T) {
+	d := newDesk(t)
+	fetched, later, trueNow := d.newChannel().Sign(hour, "from the minority"), d.newChannel().Sign(hour, "later"), d.now
+	d.list(fetched)
+	d.advanceTo(hour + 720)
+	d.Tick(d.now, false)
+	d.AddListed(d.now, fetched)
+	d.now.Network = trueNow.Network
+	d.tick()
+	d.add(later)
+	d.assertLog(fetched, later)
+	var violation error
+	if appendTime, _ := d.log.ReadAppendTime(1); appendTime > d.now.Network {
+		violation = fmt.Errorf("an entry with proven time is dated %v ahead", appendTime.Sub(d.now.Network))
+	}
+	knownbug.ExpectFailure(t, "directory-postdates-its-log", violation)
 }
 
 func TestHostClockAloneDatesNoEntryAfterTheHead(t *testing.T) {

@@ -37,6 +37,8 @@ type slot struct {
 	listing  chain.Listing
 	// entry is set in slotHeld.
 	entry *Entry
+	// trace, if not nil, has found the earlier messages that a new one awaits.
+	trace *trace
 	// A traced slot has the openedAt of its new successor. selectedAt is 0 unless a limited Budget has selected it.
 	openedAt, selectedAt clock.Local
 	state                slotState
@@ -115,7 +117,10 @@ func (inbox *Inbox) openSlot(opened *slot, entry *Entry) {
 	if predecessor, exists := opened.getPredecessor(); exists && !inbox.done.Contains(predecessor) {
 		table.byPredecessor[predecessor] = opened
 		if opened.priority == PriorityUrgent && inbox.needsTrace(predecessor) {
-			table.traces = append(table.traces, &trace{successor: opened, next: predecessor, hasNext: true, priority: PriorityBacklog})
+			opened.trace = &trace{successor: opened, next: predecessor, hasNext: true}
+			table.traces = append(table.traces, opened.trace)
+		} else if earlier := table.byPosition[predecessor]; earlier != nil {
+			opened.trace = earlier.trace
 		}
 	}
 	inbox.enqueueSlot(opened)

@@ -7,9 +7,9 @@ import (
 	"treecast/internal/format/chain"
 )
 
-// A new message waits for its own predecessors, and for at most maxUrgentTraceSize of other
-// channels' unless those have less left to download: the backlog is fetched channel by channel, smallest first.
+// A new message waits only for its own predecessors, and for those of channels that have less left to download.
 const (
+	// A trace with at most maxUrgentTraceSize left precedes the offers, which may be successors that cannot be delivered yet.
 	maxUrgentTraceSize = 1 << 20
 	// A trace opens slots while it and the smaller ones have fewer than maxBacklogCount. Its last
 	// traceTailCount are exempt, so that a Budget can skip many short channels in time.
@@ -29,13 +29,14 @@ type trace struct {
 	hasNext bool
 	// The bodies of the foundCount predecessors have foundSize bytes.
 	foundCount, foundSize float64
-	// priority is that of the slots, and is chosen when hasNext ends.
-	priority Priority
 }
 
 func (t *trace) estimateRemainingSize() float64 {
 	return t.foundSize * float64(len(t.positions)+len(t.slots)) / max(t.foundCount, 1)
 }
+
+// isPending is false for a nil trace.
+func (t *trace) isPending() bool { return t != nil && (t.hasNext || len(t.positions)+len(t.slots) > 0) }
 
 // needsTrace reports whether only the history would fetch position.
 func (inbox *Inbox) needsTrace(position chain.Position) bool {
@@ -55,21 +56,16 @@ func (inbox *Inbox) ListUnopenedPredecessors() (positions []chain.Position) {
 
 // findPredecessors extends the traces as far as their checkpoints are at hand, and opens the complete ones, smallest first.
 func (inbox *Inbox) findPredecessors() {
-	table, stepCount, slotCount, urgentSize := &inbox.slots, 0, 0, 0.0
+	table, stepCount, slotCount := &inbox.slots, 0, 0
 	for _, t := range table.traces {
 		if t.slots = slices.DeleteFunc(t.slots, func(s *slot) bool { return s.state == slotClosed }); t.successor.state == slotClosed {
 			t.positions, t.hasNext = nil, false
-		}
-		if t.priority == PriorityUrgent {
-			urgentSize += t.estimateRemainingSize()
 		}
 	}
 	slices.SortStableFunc(table.traces, func(a, b *trace) int { return cmp.Compare(a.estimateRemainingSize(), b.estimateRemainingSize()) })
 	for _, t := range table.traces {
 		for t.hasNext && stepCount < maxOpenedCount && inbox.extendTrace(t) {
-			if stepCount++; !t.hasNext && urgentSize+t.foundSize <= maxUrgentTraceSize {
-				t.priority, urgentSize = PriorityUrgent, urgentSize+t.foundSize
-			}
+			stepCount++
 		}
 		hasRoom := func() bool { return slotCount+len(t.slots) < maxBacklogCount || len(t.positions) <= traceTailCount }
 		for !t.hasNext && len(t.positions) > 0 && stepCount < maxOpenedCount && hasRoom() && inbox.openOldest(t) {
@@ -77,7 +73,7 @@ func (inbox *Inbox) findPredecessors() {
 		}
 		slotCount += len(t.slots)
 	}
-	table.traces = slices.DeleteFunc(table.traces, func(t *trace) bool { return !t.hasNext && len(t.positions)+len(t.slots) == 0 })
+	table.traces = slices.DeleteFunc(table.traces, func(t *trace) bool { return !t.isPending() })
 }
 
 // extendTrace returns false while the checkpoint of t.next is not at hand.
@@ -98,7 +94,7 @@ func (inbox *Inbox) extendTrace(t *trace) bool {
 
 // openOldest gives the oldest position of t a slot, or returns false.
 func (inbox *Inbox) openOldest(t *trace) bool {
-	table, priority, maxCount := &inbox.slots, t.priority, maxPredecessorCount
+	table, priority, maxCount := &inbox.slots, PriorityBacklog, maxPredecessorCount
 	if table.queues[priority].count >= maxCount {
 		return false
 	}
