@@ -2,12 +2,6 @@
 
 Independent tests left these suspicions. Most come from reading alone. Their confirmed finds have a `bug-NAME.md` here.
 
-## Gossip
-
-- If all wall clocks step by 30 s, all nodes are ready again after 10 to 14 s, against 3 to 4 s on 5e65a64.
-- With `fault_bound=0.4` and 5 of 13 relays killed, acceptance took 7 to 34 s. That was before checkpoints.
-- Nodes that share a wrong clock and start in a minority postdate their logs, by reading. They cannot tell that from a start after a long outage, whose entries the chain's time would backdate.
-
 ## The store and admission
 
 - Within 10 minutes of a flash crowd, `sheddingCheck` ignores the next one until its average load recovers. Two crowds 130 s apart among 1,500 simulated peers lost nothing,
@@ -33,11 +27,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 From reading, unless a run is named:
 
-- With `history_s = 20`, nodes got seven unexplained time gaps after a power loss, in one run. Relays did not sync their checkpoints then.
-- Pooled tips are dropped 256 checkpoints after a restart, so a backlog that is listed more slowly costs their senders more trees.
-- After a long outage of the directories, a desk that has just returned on 10 Mbit/s cannot download the backlog within 30 s of its acceptance.
-- Successors that were stored just before the buffer filled never showed `has_spread` in one run, so they may cost further trees.
-- After an outage of 60 hours, an expired tip stayed pooled for 55 s before it was accepted, in one simulation.
 - At round trips of 450 to 600 ms, desks warned `majority_unproven` while tips were accepted.
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
 - One run returned `listed` for a fresh tip under load, with four of eight nodes damaged.
@@ -46,8 +35,6 @@ From reading, unless a run is named:
 
 From reading, unless a run is named:
 
-- The archive never shrinks. It took half of a disk of 2 to 4 MB in one run, whose desks had not caught up 75 s after the load.
-- `recordConflict` cuts a gap at the node's own time, but records it as complete. If all nodes crash just after a fork's resumption, a holder below the floor may find no rival.
 - After a crash, no tip can be cancelled.
 - A sender that restarts while `--discard-history` lists a long history again may end its channels.
 - Near `fault_bound`, false losses of the majority defer a desk's pending tips. So may a restart of all nodes without a quorum.

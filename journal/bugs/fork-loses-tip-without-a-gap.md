@@ -33,6 +33,7 @@ Such a conflict now counts, but causes at most two gaps, which end with that dir
 
 **Open.** The holder returns below the floor, and no stall contradicts its head: 64 later stalls have displaced that one, a crash has lost it, or the prevailing branch was already higher, as two corrupt directories can arrange.
 No node keeps enough of the chain below the floor to compare an arbitrary head with it. Only the directories' index could, which is the second option above.
+By reading, a report whose head lies in the future also hides those of a second fork in the same epoch until that date. That takes a forging quorum, or two forks and a step back of network time.
 `TestHolderThatReturnsBelowTheFloorAfter64StallsCausesAGap` is expected to fail.
 
 **Measured.** `radio-desks.toml` with 150 peers and the seeds 1 to 3 has no fork, and gave the same deliveries, latencies and bytes per payload byte before and after the first fix.

@@ -13,4 +13,6 @@ A channel with at most 1 MiB left precedes the offers, and the new tips that sti
 **Failed attempt.** At first, only 1 MiB of all channels together preceded the offers. A desk that lacked a few tips in each of 224 channels then spent its link on successors that it could not deliver.
 It held up to 1,300 of them, and `1600KbitWithChannels` failed in 2 of 3 runs.
 
-**Test.** `TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels`, in which the new tips followed 26 MB before. RESULTS
+**Test.** `TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels`, in which the new tips followed 26 MB before. On real processes, the tip followed its acceptance by 0 to 3 s in three runs.
+
+**Cost.** None measured. After 2 minutes of `1600KbitWithChannels`, the desk lacked 294 to 528 tips in three runs, against 419 and 513 before.
