@@ -46,7 +46,7 @@ type Desk struct {
 	IsRedeemed       bool      `json:"redeemed,omitempty"`
 	// InvitationRevision is the revision of the registry that issued the first of these invitations.
 	InvitationRevision uint64 `json:"invitation_revision,omitempty"`
-	// FirstDigest is that of the desk's first invitation, once that is cancelled or replaced.
+	// FirstDigest keeps the result of getCancellationSecret from the first cancelInvitations on.
 	FirstDigest []byte `json:"first_digest,omitempty"`
 	// IsUnprinted: no import has confirmed that its output had one of these invitations.
 	IsUnprinted bool `json:"unprinted,omitempty"`
@@ -156,17 +156,9 @@ func (desk *Desk) hasInvitation(digest []byte) bool {
 	return slices.ContainsFunc(desk.listInvitationDigests(), func(valid []byte) bool { return bytes.Equal(valid, digest) })
 }
 
-// getFirstDigest returns nil if the desk has had no known invitation.
-func (desk *Desk) getFirstDigest() []byte {
-	if digests := desk.listInvitationDigests(); desk.FirstDigest == nil && len(digests) > 0 {
-		return digests[0]
-	}
-	return desk.FirstDigest
-}
-
 // cancelInvitations also cancels a join whose node has not run.
 func (desk *Desk) cancelInvitations() {
-	desk.FirstDigest = desk.getFirstDigest()
+	desk.FirstDigest = desk.getCancellationSecret()
 	desk.InvitationDigest, desk.EarlierDigests, desk.Joined = nil, nil, nil
 	desk.IsInvitationUnconfirmed = false
 }

@@ -95,8 +95,8 @@ func (operator *Operator) Identify(index roster.Index, name string) (named *Desk
 func (registry *registry) mergeDesks(named, recovered *Desk) (*Desk, error) {
 	merged := new(*recovered)
 	merged.Name, merged.Email, merged.Domain, merged.IsUnconfirmed = named.Name, named.Email, named.Domain, recovered.IsFromFork && recovered.IsUnconfirmed && !named.IsRevoked
-	if merged.WasRevoked, merged.IsContested = merged.WasRevoked || named.WasRevoked, merged.IsContested || named.WasRevoked; named.getFirstDigest() != nil {
-		merged.FirstDigest = named.getFirstDigest()
+	if merged.WasRevoked, merged.IsContested = merged.WasRevoked || named.WasRevoked, merged.IsContested || named.WasRevoked; named.getCancellationSecret() != nil {
+		merged.FirstDigest = named.getCancellationSecret()
 	}
 	Invitee{IsRelayBarred: named.IsRelayBarred}.applyTo(merged)
 	registry.recordCancellation(named.IsNewlyRevoked || named.canBeAdmitted(time.Now()))

@@ -45,6 +45,8 @@ type Recovery struct {
 	SuspendedNames []string
 	// ReleasedNames are the desks that have lost their index, because the roster may list another desk there.
 	ReleasedNames []string
+	// CancelledNames are the desks whose invitations a fork may have revoked.
+	CancelledNames []string
 	// DroppedIndexes are those at which a fork admits a key that the next roster lacks.
 	DroppedIndexes []roster.Index
 	// DroppedValues are the parameters of a fork that the next roster lacks. Either copy may have the later value.

@@ -37,10 +37,15 @@ func (network *Network) recordReplacement(desk *Desk) {
 // getCancellationSecret returns a value that all copies of the desk's record share, or nil. It
 // is not the name, which members could guess from the ID.
 func (desk *Desk) getCancellationSecret() []byte {
-	if desk.IsRecovered && desk.Entry != nil && desk.getFirstDigest() == nil {
-		return desk.Entry.Keys.Identity[:]
+	switch digests := desk.listInvitationDigests(); {
+	case desk.FirstDigest != nil:
+		return desk.FirstDigest
+	case len(digests) > 0:
+		return digests[0]
+	case desk.Entry != nil:
+		return slices.Clone(desk.Entry.Keys.Identity[:])
 	}
-	return desk.getFirstDigest()
+	return nil
 }
 
 // recordRevocations adds the changes since newest, which may be nil, to the log. It continues ownBranch only if that
@@ -179,6 +184,7 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 		switch {
 		case desk.Index >= firstAdded:
 			desk.ExtraTreeRate, err = member.ExtraTreeRate, errors.Join(err, registry.adoptEntry(desk, member))
+			desk.cancelInvitations() // The other copy has used them.
 		case desk.IsRevoked:
 			if member.IsRevoked && member.Keys.Identity == desk.Entry.Keys.Identity {
 				desk.IsUnconfirmed = false
@@ -207,6 +213,7 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 // contestDesk shuts a member out until the operator names it.
 func (recovery *Recovery) contestDesk(desk *Desk) {
 	desk.IsRevoked, desk.IsUnconfirmed, desk.IsContested = true, true, true
+	desk.cancelInvitations()
 	recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
 }
 
@@ -232,6 +239,10 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 			recovery.contestDesk(desk)
 		case desk.IsUnconfirmed && desk.Entry != nil && other.Contains(desk.Index) && (len(unknown) > 0 || !isComplete):
 			desk.IsContested = true
+			desk.cancelInvitations()
+		case !isComplete && recovery.IsFork && desk.canBeAdmitted(time.Now()):
+			recovery.CancelledNames = append(recovery.CancelledNames, desk.Name)
+			desk.cancelInvitations()
 		default:
 			continue
 		}

@@ -390,3 +390,69 @@ func TestAdoptionRestoresNoKeyThatWasJustReplaced(t *testing.T) {
 		t.Error("the recovery has listed the replaced key again")
 	}
 }
+
+// otherCount further revocations evict the ID of the desk.
+func TestMergeCancelsTheJoinOfADeskThatTheOtherCopyHasRevoked(t *testing.T) {
+	for _, otherCount := range []int{0, roster.MaxRevocationIDCount} {
+		for _, wasListed := range []bool{false, true} {
+			t.Run(fmt.Sprint(otherCount, " others, listed ", wasListed), func(t *testing.T) {
+				f, names := newFixture(t), []string{"late"}
+				request := f.newRequest(f.invite("late", time.Hour))
+				checkNoError(t, f.tryJoin(request))
+				snapshot := f.takeSnapshot()
+				if wasListed {
+					_, err := f.checkIn(request.Keys.Identity)
+					checkNoError(t, err)
+					f.publishRoster()
+				}
+				for index := range otherCount {
+					names = append(names, f.invite(fmt.Sprint("other ", index), time.Hour).Name)
+				}
+				_, err := snapshot.ConfirmInvitations()
+				checkNoError(t, errors.Join(err, f.Revoke(names), snapshot.set("max_broadcast_rate=450")))
+				f.publishRoster()
+				snapshot.publishRoster()
+				snapshot.recoverFrom(f)
+				_, err = snapshot.checkIn(request.Keys.Identity)
+				checkError(t, err, "revoked or replaced")
+			})
+		}
+	}
+}
+
+func TestMergeRevokesADeskWhateverItsKeys(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture){
+		"revoked before": func(f *fixture) {
+			checkNoError(f.t, f.Revoke([]string{"change"}))
+			f.publishRoster()
+			f.joinAndCheckIn(f.rotate("change"))
+			f.publishRoster()
+		},
+		"restored by an earlier release": func(f *fixture) {
+			checkNoError(f.t, f.update(func(registry *registry) error {
+				desk, err := registry.getDesk("change")
+				desk.InvitationDigest, desk.FirstDigest = nil, nil
+				return errors.Join(err, registry.putDesk(desk))
+			}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.publishChange()
+			prepare(f)
+			standby := f.restoreBackup()
+			_, err := standby.Recover(false)
+			checkNoError(t, err)
+			standby.publishRoster()
+			for _, copied := range []*fixture{f, standby} {
+				copied.joinAndCheckIn(copied.rotate("change"))
+				copied.publishRoster()
+			}
+			checkNoError(t, f.Revoke([]string{"change"}))
+			f.publishRoster()
+			if standby.recoverFrom(f); standby.publishRoster().IsActive(5) {
+				t.Error("the merge has dropped the revocation")
+			}
+		})
+	}
+}

@@ -153,7 +153,9 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	}
 	fmt.Println(`  - Compare "treecast operator list" and "parameters" with your changes since the backup,`)
 	fmt.Println("    and repeat any that is missing.")
-	fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
+	if printNames("The other copy may have revoked these desks, so their invitations are cancelled. Invite them again:", recovery.CancelledNames); !recovery.IsFork {
+		fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
+	}
 	fmt.Println(`  - No backup has a directory's database. If "treecast operator directories" shows your node as erased or stopped,`)
 	fmt.Println(`    run "treecast operator directories appoint".`)
 }
