@@ -27,6 +27,7 @@ func TestDocumentedProceduresRestoreTheNetwork(t *testing.T) {
 		{Name: "DeskRefusesTheRoster", Spec: Spec{Relays: 7, Desks: 2, HasOperator: true}, IsLong: true, Run: mergeRefusingDesk},
 		{Name: "BreakInAtTheSingleDirectory", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(1)},
 		{Name: "BreakInWithFourDirectories", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(4)},
+		{Name: "BreakInThatHasRevokedOneDirectory", Spec: Spec{Relays: 6, HasOperator: true}, IsLong: true, Run: readmitOneDirectory},
 		{Name: "BreakInThatHasReplacedAllRelays", Spec: Spec{Relays: 4, HasOperator: true}, Run: readmitAllRelays},
 		{Name: "Snapshot", Spec: spec, IsLong: true, Run: restoreSnapshot},
 		{Name: "HalfOfTheRelaysAreGone", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, IsLong: true, Run: revokeLostHalf},
@@ -156,6 +157,25 @@ func undoPendingRosterOfAThief(directoryCount int) func(*Network, Group) {
 		checkIsPending(nodes[2], serial)
 		finishProcedure(nodes)
 	}
+}
+
+// The readmission follows the undo's roster, under which only two of the four directories are live.
+func readmitOneDirectory(network *Network, nodes Group) {
+	network.AppointDirectories(append(Group{network.Operator}, nodes[:3]...))
+	network.WaitForNewestRoster(nodes...)
+	nodes.Broadcast(single)
+	backup := network.BackUpState()
+	revokeDesk(nodes[1:], nodes[0])
+	serial := network.GetHealth().PublishedSerial
+	restoreState(network, backup)
+	network.RunOperator("rotate-signing-key", "--stolen", network.GetOperatorKeyFlag())
+	network.RunOperator("recover")
+	waitForPublication(network, serial)
+	network.RunOperator("rotate", "directory")
+	network.RunOperator("readmit", "--all")
+	nodes.WaitUntilReady(2 * minute)
+	reappointDirectories(network)
+	finishProcedure(nodes)
 }
 
 func readmitAllRelays(network *Network, nodes Group) {

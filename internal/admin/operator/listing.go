@@ -136,7 +136,7 @@ func (server *server) listChanges(state *publication, isRosterWaiting bool) (err
 	view := server.monitor.getContact().chain
 	switch {
 	case view.epoch == nil || state.newest == nil:
-	case state.network.Listing.IsRecovered && (server.isReadmitting(state) || state.isUndoing(view)):
+	case state.network.Listing.IsRecovered && (server.isReadmitting(state) || state.isUndoing(view) || server.isRestoringDirectory(state, view)):
 	case view.isIndependent():
 		if err = server.proposeVersions(state, state.listingErr == nil); errors.Is(err, appointment.ErrNoQuorum) {
 			err = fmt.Errorf("%w; see \"treecast operator directories\"", err)
@@ -160,6 +160,20 @@ func (state *publication) isUndoing(view chainView) bool {
 		}
 	}
 	return state.network.isStolen(state.newest) || listedCount < view.epoch.GetTerm().GetQuorum()
+}
+
+// isRestoringDirectory reports whether the next roster brings a directory back. The others may lack a quorum
+// without it, because the restoration has erased the one on this host.
+func (server *server) isRestoringDirectory(state *publication, view chainView) (isRestoring bool) {
+	unlisted := slices.DeleteFunc(appointment.ListMembers(view.epoch), func(member roster.Index) bool {
+		_, isRelay := state.newest.RelayRank(member)
+		return isRelay
+	})
+	return len(unlisted) > 0 && server.operator.view(func(registry *registry) error {
+		desks, err := registry.listDesks()
+		isRestoring = slices.ContainsFunc(desks, func(desk *Desk) bool { return desk.IsRelay() && slices.Contains(unlisted, desk.Index) })
+		return err
+	}) == nil && isRestoring
 }
 
 // proposeVersions returns nil once a quorum has applied a version with all changes that were stored before the call.

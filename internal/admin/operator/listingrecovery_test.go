@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -62,22 +63,27 @@ func TestRosterIsPublishedWhileEachExchangeAwaitsASilentDirectory(t *testing.T) 
 }
 
 func TestRostersOfAnUndoNeedNoQuorumOfTheDirectoriesThatTheThiefHasRevoked(t *testing.T) {
-	runWithFakeTime(t, func(t *testing.T, thief *fixture) {
-		thief.admit("North")
-		thief.publishRoster()
-		restored, mock := thief.restoreBackup(), &mockChain{isUnreachable: true}
-		checkNoError(t, errors.Join(thief.Revoke([]string{"0", "1"}), restored.ReplaceStolenSigningKey(thief.GetOperatorKeyFile())))
-		thief.publishRoster()
-		restored.recoverFrom(thief)
-		service := mock.createServer(restored)
-		undoing := restored.requestRoster(service)
-		_, err := restored.Readmit(nil)
-		checkNoError(t, err)
-		readmitting := restored.requestRoster(service)
-		if undoing.ActiveCount() != 4 || readmitting.ActiveCount() != 6 || restored.requestRoster(service) != readmitting {
-			t.Errorf("the rosters have %d and %d members; expected 4 and 6, and no further roster without a quorum", undoing.ActiveCount(), readmitting.ActiveCount())
-		}
-	})
+	for _, names := range [][]string{{"0"}, {"0", "1"}} {
+		t.Run(fmt.Sprint(names), func(t *testing.T) {
+			runWithFakeTime(t, func(t *testing.T, thief *fixture) {
+				thief.admit("North")
+				thief.publishRoster()
+				restored, mock := thief.restoreBackup(), &mockChain{isUnreachable: true}
+				checkNoError(t, errors.Join(thief.Revoke(names), restored.ReplaceStolenSigningKey(thief.GetOperatorKeyFile())))
+				thief.publishRoster()
+				restored.recoverFrom(thief)
+				service := mock.createServer(restored)
+				undoing := restored.requestRoster(service)
+				_, err := restored.Readmit(nil)
+				checkNoError(t, err)
+				readmitting := restored.requestRoster(service)
+				if undoing.ActiveCount() != 6-len(names) || readmitting.ActiveCount() != 6 || restored.requestRoster(service) != readmitting {
+					t.Errorf("the rosters have %d and %d members; expected %d and 6, and no further roster without a quorum",
+						undoing.ActiveCount(), readmitting.ActiveCount(), 6-len(names))
+				}
+			})
+		})
+	}
 }
 
 func TestJoinDirectlyAfterANoNetworkConfirmationNeedsNoQuorum(t *testing.T) {
