@@ -11,6 +11,8 @@
 **Fix for the ordinary cases.** The command pauses at an amendment without a tip until the log is complete and the amendment is 10 s old, and then reads it again.
 That covers a catch-up, which fetches the newest entries first, and a tip and an amendment that cross in gossip.
 
+On real processes, it posted a retraction that was 7 s early and two from a catch-up, and missed those that were 11 to 13 s early.
+
 **Cost.** Any member can delay a feed with a query by 10 s, by sending amendments without a tip. The delays do not add up. During a catch-up, newer tips wait for up to 10 minutes.
 
 **What remains.** The tip arrives after that wait, or only a later correction matches. In the first case the other desk also has the amendment first, unless it is catching up.
