@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"slices"
 )
 
@@ -99,7 +98,7 @@ func (log RevocationLog) join(other RevocationLog) RevocationLog {
 	joined.Count = selectLaterCount(log.Count, other.Count) + MaxRevocationIDCount + 1
 	branches := slices.Concat(log.listBranches(), other.listBranches())
 	slices.SortStableFunc(branches, func(a, b RevocationBranch) int { return cmp.Compare(subtractCounts(a.End, b.End), 0) })
-	digest := sha256.Sum256(fmt.Append(nil, log, other))
+	digest := sha256.Sum256(slices.Concat(log.encode(), log.encodeBranches(), other.encode(), other.encodeBranches()))
 	joined.Branches = appendBranches(nil, append(branches, other.GetHead(), log.GetHead(), RevocationBranch{binary.BigEndian.Uint32(digest[:]), joined.Count})...)
 	return joined
 }
