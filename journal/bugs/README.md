@@ -717,6 +717,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After the upgrade, the service signed parameters that break P4 in its own model](upgrade-keeps-unsafe-overrides.md)
 - [After an upgrade, one relay released a roster to new relays](upgrade-lacks-relay-count.md)
 - [A desk that runs only while it sends is named (open)](uptime-names-sender.md)
+- [A restarted sender failed its tips after an epoch had voided its channel's latest listing](void-listing-fails-channel.md)
 - [The inbox of a waiting node said that no tip matched](waiting-inbox-denies-stored-tips.md)
 - [A node that waited for its new key denied a stored tip](waiting-node-denies-stored-tip.md)
 - [A page that opened at a waiting node did not announce the first gaps](waiting-page-misses-gap.md)

@@ -362,8 +362,13 @@ func TestUpgradedChannelContinuesOnlyIfItsLastAcceptedBroadcastWasImported(t *te
 			f.assertAcceptedOnReturn(pending)
 			f.assertContinuesAfter(pending)
 		} else {
+			f.assertBusy(nextInChannel)
+			for range 2 * chain.OrphanLifetime {
+				f.rejectMessage(pending, chain.ReasonOrphan)
+				f.runUntil(f.round + 10)
+			}
 			f.assertState(pending, outbox.StateFailed)
-			f.assertEnded("a", "no record")
+			f.assertEnded("a", "has failed")
 		}
 	}
 }

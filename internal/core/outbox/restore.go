@@ -21,8 +21,10 @@ import (
 type channelCheck struct {
 	// storedTags are those of the snapshot's open channels.
 	storedTags map[message.Tag]bool
-	isFinished bool
-	startedAt  clock.Local
+	// undecidedTags are those whose last accepted broadcast the search has not found, and whose pending successor awaits its verdict.
+	undecidedTags map[message.Tag]bool
+	isFinished    bool
+	startedAt     clock.Local
 	// settledAt is when the last attempt of an earlier process has come back.
 	settledAt clock.Local
 	// hasGap: the search has skipped some positions. hasFork: it has found an unknown successor.
@@ -30,7 +32,7 @@ type channelCheck struct {
 }
 
 func (outbox *Outbox) beginChannelCheck(snapshot Snapshot, now, settledAt clock.Local) {
-	outbox.check = channelCheck{storedTags: map[message.Tag]bool{}, startedAt: now, settledAt: settledAt}
+	outbox.check = channelCheck{storedTags: map[message.Tag]bool{}, undecidedTags: map[message.Tag]bool{}, startedAt: now, settledAt: settledAt}
 	for _, channel := range snapshot.Channels {
 		switch {
 		case !channel.hasKey():
@@ -83,7 +85,9 @@ func (outbox *Outbox) IsCheckingChannels() bool {
 }
 
 func (outbox *Outbox) isUnchecked(channel Channel) bool {
-	return !outbox.check.isFinished && outbox.check.storedTags[channel.Tag] && channel.hasKey()
+	check := &outbox.check
+	isUndecided := check.undecidedTags[channel.Tag] && channel.Listed.Sequence == 0 && outbox.findPending(channel.Tag) != nil
+	return (isUndecided || !check.isFinished && check.storedTags[channel.Tag]) && channel.hasKey()
 }
 
 // advanceChannelCheck finishes the check once the search has reached the head.
@@ -97,9 +101,13 @@ func (outbox *Outbox) advanceChannelCheck(now clock.Instant) {
 		return
 	}
 	for id, accepted := range outbox.unlocated {
-		if index := findTag(outbox.channels, accepted.Tag); index >= 0 && outbox.channels[index].Listed.Sequence == 0 && !outbox.Inbox.IsPooled(id) {
+		switch index := findTag(outbox.channels, accepted.Tag); {
+		case index < 0 || outbox.channels[index].Listed.Sequence > 0 || outbox.Inbox.IsPooled(id):
+		case outbox.findPending(accepted.Tag) != nil:
+			// The successor's void listing may have replaced a valid one, which precedes the search.
+			check.undecidedTags[accepted.Tag] = true
+		default:
 			outbox.endChannel(accepted.Tag, endUnlisted)
-			outbox.failChannel(accepted.Tag, accepted.Sequence+1)
 		}
 	}
 	outbox.detectPooledForks()

@@ -255,3 +255,32 @@ func TestRelistingOfAChannelIsNotTakenForAFork(t *testing.T) {
 	f.assertAcceptedOnReturn(pending)
 	f.assertContinuesAfter(pending)
 }
+
+func TestRestartAfterAVoidListingFailsNoSuccessorOfAValidOne(t *testing.T) {
+	f := newFixture(t)
+	f.deliver(true)
+	base, positions := f.directory.header, f.directory.positions
+	pending := f.submitMany(nextInChannel, 2)
+	f.publishCheckpoint(pending[0])
+	f.runUntil(f.round + 1)
+	f.signEpoch(base)
+	delete(positions, pending[0].ID())
+	f.directory.positions = positions
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	f.restart()
+	f.runWithCheckpoints(60)
+	f.assertState(pending[1], outbox.StatePending)
+	f.assertAcceptedOnReturn(pending...)
+	f.assertContinuesAfter(pending[1])
+}
+
+func TestUpgradedChannelWithoutAPendingBroadcastEndsIfItsLastOneWasNotImported(t *testing.T) {
+	f := newFixture(t)
+	f.deliver(true)
+	old := f.stored
+	old.Epoch, old.ScannedEnd, old.Channels[0].Listed = 0, 0, outbox.ChannelListing{}
+	f.resetNetwork()
+	f.restore(old)
+	f.runWithCheckpoints(2 * decisionRound)
+	f.assertEnded("a", "no record")
+}
