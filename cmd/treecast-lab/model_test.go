@@ -64,7 +64,8 @@ func TestPlanPrintsJSON(t *testing.T) {
 
 func TestPlanPrintsParametersThatAScenarioAccepts(t *testing.T) {
 	for fanout, isMerged := range map[string]bool{"1,1,1,1,1,1,1,1,1,3": true, "2,1,1,1,1,1,1,1,1,2": false} {
-		output, err := runModelCommand(t, "plan --trials 1000 --batch-sizes 20 --named 0.02 --p99-s 6 --fanout "+fanout)
+		p99Seconds := map[bool]string{true: "18", false: "6"}[isMerged]
+		output, err := runModelCommand(t, "plan --trials 1000 --batch-sizes 20 --named 0.02 --p99-s "+p99Seconds+" --fanout "+fanout)
 		_, table, hasTable := strings.Cut(output, "[parameters]")
 		if err != nil || !hasTable {
 			t.Fatalf("output is %q and error is %v; expected a table of parameters", output, err)

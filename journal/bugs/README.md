@@ -422,6 +422,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [With a pending roster, `revoke` exited with 0 in a minority partition](pending-roster-hides-minority.md)
 - [A token with only `curate` could read a tip by pinning it](pinning-shows-payload.md)
 - [The web inbox could not list about 780 large pins](pins-exceed-an-envelope.md)
+- [`plan` promised a p99 of 5 s for parameters that take 17 s](plan-omits-window-of-single-tips.md)
 - [`plan --adversary 0` computed NaN](plan-without-adversary-has-nan.md)
 - [A port mapping went to another host or service, or was never renewed](port-mapping-faults.md)
 - [After a power loss and the loss of two directories, a new epoch halted](power-loss-halts-new-epoch.md)

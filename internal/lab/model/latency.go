@@ -52,7 +52,7 @@ type latencyModel struct {
 // Traffic is the kind of broadcast whose latency is asked for.
 type Traffic int
 
-// The kinds of traffic. Without a merge, a channel's broadcasts travel like one-shot ones.
+// The kinds of traffic. Under a merge all travel in windows, and otherwise in bursts of trees.
 const (
 	TrafficOneShot Traffic = iota
 	TrafficChannel
@@ -81,12 +81,18 @@ func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latenc
 	}
 	releaseSeconds := schedule.NewTimetable(parameters).TreeDuration().Seconds()
 	treeCount := design.computeMeanAttemptCount(adversaryDrops)
-	if (traffic == TrafficChannel || traffic == TrafficConversation) && parameters.MergeLayer != 0 {
+	if parameters.MergeLayer != 0 {
 		model.success, model.getBurstSize = design.computeWindowSuccess(adversaryDrops), parameters.CountChannelWindows
 		if traffic == TrafficConversation && adversaryDrops {
 			model.success = design.computeCovertSuccess()
 		}
-		model.success *= parameters.GetSentShare()
+		if traffic == TrafficChannel || traffic == TrafficConversation {
+			model.success *= parameters.GetSentShare()
+		} else {
+			// A one-shot broadcast skips no window, and overlaps only as many as it takes for one to be released.
+			maxCount := int(min(math.Round(1/model.success), float64(parameters.MaxBurstSize)))
+			model.getBurstSize = func(failedBurstCount int) int { return min(parameters.CountChannelWindows(failedBurstCount), maxCount) }
+		}
 		releaseSeconds += float64(parameters.MergeWindow-1) * model.roundSeconds
 		treeCount = parameters.GetMergedShare() * float64(parameters.MergeWindow) / model.success
 	}

@@ -36,11 +36,13 @@ func TestWindowAndQuietPaceAddTheirRounds(t *testing.T) {
 	design.Parameters.WindowSkipPercent = 0
 	parameters := design.Parameters
 	roundSeconds := roster.ToDuration(parameters.RoundMs).Seconds()
-	median := design.ComputeLatencyQuantile(0.5, TrafficOneShot, false)
-	checkClose(t, "median in a channel", design.ComputeLatencyQuantile(0.5, TrafficChannel, false),
-		median+float64(parameters.MergeWindow-1)*roundSeconds, 0.02)
+	unmerged, windowRounds := design, float64(parameters.MergeWindow-1)
+	unmerged.Parameters.MergeLayer = 0
+	median := unmerged.ComputeLatencyQuantile(0.5, TrafficOneShot, false) + windowRounds*roundSeconds
+	checkClose(t, "median of a one-shot broadcast", design.ComputeLatencyQuantile(0.5, TrafficOneShot, false), median, 0.02)
+	checkClose(t, "median in a channel", design.ComputeLatencyQuantile(0.5, TrafficChannel, false), median, 0.02)
 	checkClose(t, "median when quiet", design.ComputeLatencyQuantile(0.5, TrafficQuiet, false),
-		median+float64(parameters.QuietSkipCount)*roundSeconds/2, 0.02)
+		median+float64(parameters.QuietSkipCount)*roundSeconds*(0.5+windowRounds), 0.02)
 }
 
 func TestCellTrafficAndSlots(t *testing.T) {
@@ -76,6 +78,7 @@ func mustSearchPlan(t *testing.T, request Request) Plan {
 
 func TestSearchPlanRanksWithinLimits(t *testing.T) {
 	request := newTestRequest()
+	request.MaxP99Seconds = 18
 	plan := mustSearchPlan(t, request)
 	if plan.Recommended == nil || plan.Recommended.Family != FamilyMerged || !plan.Recommended.MeetsLimits {
 		t.Fatalf("recommendation is %+v; expected a merging tree within the limits", plan.Recommended)
@@ -109,8 +112,8 @@ func TestSearchPlanSaysWhenLinearPathsWin(t *testing.T) {
 func TestSearchPlanBranchesEarlierForLatencyWithoutADirectory(t *testing.T) {
 	request := newTestRequest()
 	request.Fanouts = []shape.Fanout{{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}, {1, 1, 1, 1, 3, 1, 2, 1, 1, 1}}
-	request.MaxP99Seconds, request.Network.BroadcastRate, request.BurstSizes = 10, 0, []int{6}
-	for index, seconds := range []float64{0, 110} {
+	request.MaxP99Seconds, request.Network.BroadcastRate, request.BurstSizes = 20, 0, []int{6}
+	for index, seconds := range []float64{0, 70} {
 		request.MaxUnfilteredP99Seconds = seconds
 		if recommended := mustSearchPlan(t, request).Recommended; recommended == nil || !reflect.DeepEqual(recommended.Fanout, request.Fanouts[index]) {
 			t.Errorf("with a limit of %g s, the recommendation is %+v; expected %s", seconds, recommended, request.Fanouts[index])
