@@ -472,6 +472,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A refused `send` removed the secret of a tip that its repeat got accepted](refusal-removes-shared-secret.md)
 - [A refused `retract` or `correct` spent the tip's budget](refused-amendment-spends-budget.md)
 - [On a nearly full disk, a feed's refused submissions blocked erasures](refused-feed-blocks-erasure.md)
+- [On a full disk, a channel's closure failed together with a refused tip](refused-tip-fails-closure.md)
 - [`pin add` and `pin remove` reported a stored change as not stored](refused-pin-change-is-stored.md)
 - [One changed bit dropped desks from the registry without an error](registry-damage-is-silent.md)
 - [Inviting an expired desk again erased its `relay=no`, domain and email](reinvitation-drops-relay-bar.md)

@@ -67,20 +67,39 @@ func (outbox *Outbox) ListChannels() []ChannelSummary {
 func (outbox *Outbox) CloseChannel(name string) (ClosureID, error) {
 	w := &outbox.writer
 	w.lastClosureID++
-	closure, index := stagedClosure{Closure{ID: w.lastClosureID}, name}, outbox.findChannel(name)
-	if name == UnlistedEncryptedChannels {
-		outbox.closeUnlistedEncrypted(closure.ID)
-	} else if index >= 0 {
-		closure.PendingCount = outbox.closeRecords(outbox.channels[index].Tag, closure.ID)
-		outbox.channels = slices.Delete(outbox.channels, index, index+1)
-	} else if index = findName(outbox.exhaustedNames, name); index >= 0 {
-		outbox.exhaustedNames = slices.Concat(outbox.exhaustedNames[:index], outbox.exhaustedNames[index+1:])
-	} else {
+	closure := stagedClosure{Closure{ID: w.lastClosureID}, name}
+	if !outbox.removeChannel(&closure) {
 		return closure.ID, w.repeatClosure(closure)
 	}
 	w.closures = append(w.closures, closure)
 	outbox.RequestWrite()
 	return closure.ID, nil
+}
+
+// removeChannel sets the PendingCount of closure, and reports whether its name was in use.
+func (outbox *Outbox) removeChannel(closure *stagedClosure) bool {
+	if index := outbox.findChannel(closure.name); closure.name == UnlistedEncryptedChannels {
+		outbox.closeUnlistedEncrypted(closure.ID)
+	} else if index >= 0 {
+		closure.PendingCount = outbox.closeRecords(outbox.channels[index].Tag, closure.ID)
+		outbox.channels = slices.Delete(outbox.channels, index, index+1)
+	} else if index = findName(outbox.exhaustedNames, closure.name); index >= 0 {
+		outbox.exhaustedNames = slices.Concat(outbox.exhaustedNames[:index], outbox.exhaustedNames[index+1:])
+	} else {
+		return false
+	}
+	return true
+}
+
+// restageClosures applies closures to the channels that a failed write has restored, for the next write.
+func (outbox *Outbox) restageClosures(closures []stagedClosure) {
+	w := &outbox.writer
+	for _, closure := range closures {
+		// The name is unknown if an earlier closure has it, or if only a refused broadcast had opened its channel.
+		if closure.PendingCount = 0; outbox.removeChannel(&closure) || w.repeatClosure(closure) != nil {
+			w.closures = append(w.closures, closure)
+		}
+	}
 }
 
 func (outbox *Outbox) closeUnlistedEncrypted(id ClosureID) {

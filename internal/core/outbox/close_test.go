@@ -118,3 +118,22 @@ func TestLowerLengthLimitErasesAChannel(t *testing.T) {
 	f.runUntil(1)
 	f.assertOnlyDigest(f.stored.Channels[0])
 }
+
+// A full disk fails only the writes that have new broadcasts.
+func TestClosureOutlastsAWriteThatFailsForANewBroadcast(t *testing.T) {
+	f := newFixture(t)
+	f.submit("a")
+	f.stage(outbox.Submission{Payload: tip, Channel: "a"})
+	first, err := f.CloseChannel("a")
+	f.TakeWrite(f.getTime().Local)
+	repeat, repeatErr := f.CloseChannel("a")
+	if err := errors.Join(err, repeatErr); err != nil {
+		t.Fatal(err)
+	}
+	f.HandleWritten(f.getTime().Local, false)
+	f.store()
+	expected := []outbox.Closure{{ID: first, IsStored: true, PendingCount: 1}, {ID: repeat, IsStored: true, PendingCount: 1}}
+	if actual := f.TakeClosures(); !slices.Equal(actual, expected) || len(f.stored.Channels) > 0 || len(f.stored.Records) != 1 {
+		t.Errorf("the closures are %+v with %d stored channels and %d records; expected %+v with 0 and 1", actual, len(f.stored.Channels), len(f.stored.Records), expected)
+	}
+}

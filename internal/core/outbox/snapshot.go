@@ -102,8 +102,8 @@ func (outbox *Outbox) listDurableRecords() []Record {
 }
 
 // HandleWritten ends the outstanding write. If it failed, every broadcast that is
-// not durable is refused, including later ones, which may be its successors,
-// and every closure that is not durable is undone.
+// not durable is refused, including later ones, which may be its successors.
+// Every closure that is not durable is undone, unless the write had new broadcasts, without which it may succeed.
 func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	w := &outbox.writer
 	if w.outstanding.snapshot == nil {
@@ -141,12 +141,14 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 			return true
 		})
 		// A write without new records may use the disk's reserve, so refusals must not postpone it.
-		if len(w.outstanding.storing) > 0 {
+		closures := append(w.outstanding.closures, w.closures...)
+		if w.outstanding.closures, w.closures = nil, nil; len(w.outstanding.storing) > 0 {
+			outbox.restageClosures(closures)
 			outbox.RequestWrite()
 		} else {
 			outbox.undoAcceptances()
+			w.outstanding.closures = closures
 		}
-		w.outstanding.closures, w.closures = append(w.outstanding.closures, w.closures...), nil
 	}
 	for _, closure := range w.outstanding.closures {
 		outbox.endClosure(closure, isStored)
