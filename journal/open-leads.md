@@ -7,7 +7,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 - Within 10 minutes of a flash crowd, `sheddingCheck` ignores the next one until its average load recovers. Two crowds 130 s apart among 1,500 simulated peers lost nothing,
   but the median latency was 31 s with 304 busy, against 21 s with 538 on 5e65a64.
 - A restart forgets the feeds' limit.
-- On a nearly full disk, a client that submits without a pause may make most closures and acceptances share a failing write.
 
 ## Relays and anonymity
 
@@ -37,7 +36,6 @@ From reading, unless a run is named:
 - After a crash, no tip can be cancelled.
 - A sender that restarts while `--discard-history` lists a long history again may end its channels.
 - Near `fault_bound`, false losses of the majority defer a desk's pending tips. So may a restart of all nodes without a quorum.
-- The decoy files of the outbox give a standard deviation of only 9 inode numbers a minute.
 - `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
 
 ## Not run

@@ -6,8 +6,11 @@ Found by an independent test of the outbox's fixes, on real processes. It had be
 
 **Cause.** Each write of the outbox creates a file. An idle desk creates one a second since the [fixed schedule](outbox-writes-name-sender.md), and each submission creates one more.
 
-**Fix.** Each write that adds no record also creates and removes 0 to 3 empty files, at random. By calculation, the count then has a standard deviation of 9 after a minute, 67 after an hour and 330 after a day.
-A desk that has sent far more tips than that still stands out, but is [a busy desk](../../docs/threat-model.md#where-p4-does-not-hold-a-busy-desk).
+**First fix.** Each write that added no record also created and removed 0 to 3 empty files, at random. By calculation, the count then had a standard deviation of 9 after a minute and 67 after an hour.
+A later independent test noted that this is little: a burst of 20 tips stood out against a segment that was a minute older.
+
+**Fix.** Each second of uptime is now due 1 to 4 files, and the outbox's writes count toward them. Empty files make up the rest, and are renamed as a write's file is. So the count has the same distribution whatever the desk has sent,
+once it has run for two thirds of a second per request.
 
 | Rejected | Reason |
 |---|---|
@@ -15,6 +18,6 @@ A desk that has sent far more tips than that still stands out, but is [a busy de
 | Let a submission await the next scheduled write | Each tip would take half a second longer, and a client that submits in turn could send only one a second |
 | Omit a later scheduled write | Others can time that |
 
-**Test.** `TestFilesThatAnIdleOutboxCreatesDoNotShowTheNumberOfWrites`. On Btrfs, ten series of 60 writes took 142 to 167 inode numbers each.
+**Tests.** `TestFilesThatAnIdleOutboxCreatesDoNotShowTheNumberOfWrites` and `TestBurstOfRequestsAddsNoFilesToTheOutboxInTheLongRun`. Only the first fix was run on Btrfs.
 
 **Cost.** 1.5 more empty files a second, without a sync.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 
@@ -20,6 +19,7 @@ type outboxState struct {
 	recordsSize int
 	// hasMarker: the file with outboxMarkerSuffix may exist.
 	hasMarker bool
+	decoys    decoyBalance
 	// generation is read without the mutex, which a slow write holds.
 	generation atomic.Uint64
 }
@@ -82,24 +82,11 @@ func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
 	if err != nil {
 		return fmt.Errorf("write the outbox: %w", err)
 	}
-	if recordsSize <= store.outbox.recordsSize {
-		concealWriteCount(filepath.Join(store.directory, outboxName))
+	if store.outbox.decoys.recordWrite(); recordsSize <= store.outbox.recordsSize {
+		store.outbox.decoys.createFiles(filepath.Join(store.directory, outboxName))
 	}
 	store.outbox.recordsSize = recordsSize
 	return nil
-}
-
-// maxDecoyFileCount gives the count of an hour's files a standard deviation of 67.
-const maxDecoyFileCount = 3
-
-// concealWriteCount creates and removes a random number of empty files. Each write creates one, and each submission adds a write
-// to the fixed schedule. A file system that numbers its inodes or directory entries in sequence would otherwise count the submissions.
-func concealWriteCount(path string) {
-	for range generateRandomID() % (maxDecoyFileCount + 1) {
-		// After a failure, the next write removes the file.
-		_ = os.WriteFile(path+temporarySuffix, nil, fileMode)
-		_ = os.Remove(path + temporarySuffix)
-	}
 }
 
 // writeOutboxFile replaces the file, or overwrites it if a full disk has left it without a reserve.
