@@ -95,6 +95,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Accepted IDs outlasted their erasure](crash-after-acceptance-keeps-id.md)
 - [A crash lost the charge of a channel's last window](crash-loses-charges.md)
 - [A crash during a write on a full disk lost the erasure's reserve](crash-loses-erasure-reserve.md)
+- [After a crash, a tip that was waiting at its desk could not be cancelled](crash-prevents-cancellation.md)
 - [A crash with an immediate restart ended active anonymous channels](crash-restart-ends-channel.md)
 - [A cut-off relay forwarded a cell twice](cut-off-relay-forwards-replays.md)
 - [A damaged claim refused a valid invitation, and was never reported](damaged-claim-is-silent.md)

@@ -23,12 +23,20 @@ at its start, and fetches those that are damaged. The outbox searches an older o
 **Cost.** A tip that was delivered before the gap has further bursts, and each adds exposure, up to the limit of all retries. One whose listing is in an older damaged checkpoint stays pending until the floor has passed it, or a successor is replicated.
 After a flood, a node stores up to 65,536 keys for good instead of 57 hours.
 
+**An earlier rebuild counted too.** The rule for a rebuilt index applied after any epoch, if the index had ever been rebuilt. So in such a network, a routine appointment during a long absence failed the desk's tips.
+A record now has the first position that can list it, and the rule applies only if the index starts later. The test is `TestIndexThatWasRebuiltBeforeASubmissionLimitsNoRenewalAfterALaterEpoch`.
+
 **What remains.** These tips still fail undelivered, and are reported as failed. In each case the network has lost the record that P2 or P3 needs.
 
 - One that may have left its desk, if an epoch [loses listings or the index](renewal-after-rebuilt-index.md) while the desk is away for over 4/3 of `message_lifetime_hours`, or beyond the history with a successor. Neither the directories nor the nodes then have a record of a first delivery, so they would deliver a renewal whether or not there was one.
-- One that a release before renewal has signed, once its hour closes. Its ID covers the hour, nodes drop the keys of closed hours, and that release did not store whether the tip had left.
+  Take one run in which the tip's cells were lost, and one in which it was delivered just after its desk had stopped. The desk has the same disk in both. So have all others, once retention and the rebuild have passed the tip.
+  Any rule that sends it in the first run thus repeats it in the second. [An earlier version did](renewal-after-rebuilt-index.md), and 6 of 6 readers got the ID twice.
+  Only keeping every key at every node for good would tell the runs apart, which takes 100 GB a year at the peak rate.
+- One that a release before renewal has signed, once its hour closes. Its ID covers the hour, nodes drop the keys of closed hours, and that release did not store whether the tip had left. The same two runs apply, because a new ID is a new tip to every node.
 - A successor of a tip that lies below the floor of a rebuilt index, or was missing at the import. Take a second run, in which the channel has had further tips below the floor, and a restored desk or a dishonest one signs that sequence again.
   The directories have the same state in both runs, and so have readers that have dropped those keys. Listing the tip in the first run thus reorders the channel in the second.
   Sending the predecessors again would need them on the sender's disk, and would deliver them twice.
+
+The first rule is stricter than its proof in one case: an epoch that keeps the index, and voids only listings from after the tip's hour had closed. A desk cannot rule out an earlier loss there, because nodes keep only the latest report of one.
 
 Expected failure, for the first case: `TestBroadcastWhoseCellsWereLostOutlastsALongAbsenceAndARebuiltIndex`.

@@ -43,6 +43,12 @@ func (e *entry) isCertainlyUnsent() bool {
 		(e.Search.Result == SearchOpen || e.Search.Result == SearchGapBeforeSending)
 }
 
+// staysCancellable returns Record.AwaitsWrite for the next write. That ends early enough to delay no burst, whose time would show the wait.
+func (outbox *Outbox) staysCancellable(e *entry) bool {
+	return e.IsCancellable && outbox.isAnonymous(e) &&
+		(e.isResumed || outbox.presence.isAway || outbox.tickedAt.Add(WriteInterval+MinVisibleOutage) < max(e.heldUntil, e.deferral.until))
+}
+
 // checkLostState searches for a resumed broadcast before its first decision does. A later state than the stored one may have sent it.
 func (outbox *Outbox) checkLostState(resumed *entry) error {
 	switch found, err := outbox.Inbox.FindLogged(resumed.Message.Fingerprint(), resumed.Message.Form()); {

@@ -256,3 +256,47 @@ func TestDiskWhoseWritesAllStallDefersABroadcastOnlyOnce(t *testing.T) {
 	}
 	t.Errorf("the broadcast %s has not left within the longest deferral", waiting.ID())
 }
+
+// deferUnsentBroadcast returns a broadcast that a clean stop has deferred before its first burst.
+func (f *fixture) deferUnsentBroadcast() *message.Message {
+	deferred := f.submit("")
+	f.stored.IsFromCleanStop = true
+	f.restart()
+	f.runUntil(2 * decisionRound)
+	return deferred
+}
+
+func TestDeferredBroadcastThatHasNeverLeftIsCancellableAfterCrashes(t *testing.T) {
+	f := newRenewingFixture(t)
+	deferred := f.deferUnsentBroadcast()
+	for range 2 {
+		f.restart()
+		f.runUntil(f.round + 2*decisionRound)
+	}
+	if err := f.CancelBroadcast(deferred.ID()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDeferredBroadcastLeavesOnlyAfterACrashCouldNotMakeItCancellable(t *testing.T) {
+	f := newLongLivedFixture(t)
+	deferred := f.deferUnsentBroadcast()
+	for end := f.round + 2*returnSpreadRounds; f.round < end; f.HandleWritten(f.getTime().Local, false) {
+		f.round++
+		if f.Tick(f.getTime()); f.TakeAttempt(f.buildOffer()).Message != nil {
+			t.Fatal("the broadcast has left while no write succeeded")
+		}
+		f.TakeWrite(f.getTime().Local)
+	}
+	f.runUntil(f.round + 1)
+	beforeBurst := f.stored
+	if delay := f.measureDeferral(deferred)[0]; delay > 1 {
+		t.Errorf("the broadcast has left %d s after the write", delay)
+	}
+	f.stored = beforeBurst
+	f.restart()
+	f.runUntil(f.round + 2*decisionRound)
+	if err := f.CancelBroadcast(deferred.ID()); !errors.Is(err, outbox.ErrNotCancellable) {
+		t.Errorf("cancelling gave %v", err)
+	}
+}

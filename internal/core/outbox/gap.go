@@ -22,7 +22,7 @@ func (outbox *Outbox) mayHaveUnindexedListing(pending *entry) bool {
 	if epoch == nil || pending.IsCancellable {
 		return false
 	}
-	isRebuilt := outbox.Inbox.Chain.Head().IndexStart > 0 && epoch.Base.FloorTime >= pending.SubmittedAt
+	isRebuilt := outbox.Inbox.Chain.Head().IndexStart > pending.Search.Start && epoch.Base.FloorTime >= pending.SubmittedAt
 	return isRebuilt && pending.hasGap() || max(epoch.Gap.Until, outbox.Inbox.GetLoss().Head.ReplicatedTime) > pending.SubmittedAt
 }
 

@@ -118,6 +118,7 @@ func (outbox *Outbox) voidPositions(validEnd chain.Position) {
 	for _, pending := range outbox.entries {
 		pending = cmp.Or(pending.beforeAcceptance, pending)
 		pending.acceptance, pending.rejection, pending.orphanedHeight = acceptanceTimer{}, rejection{}, 0
+		pending.Search.Start = min(pending.Search.Start, validEnd)
 		if search := &pending.Search; search.Position >= validEnd {
 			if search.Position = validEnd; search.Result == SearchListed {
 				search.Result = SearchOpen
@@ -215,7 +216,7 @@ func (outbox *Outbox) scanListings(checkpoint *chain.Checkpoint) {
 		position := checkpoint.Listed.First + chain.Position(index)
 		if own := outbox.entriesByID[listing.ID]; own != nil {
 			if !own.isFinal() {
-				own.Search = Search{SearchListed, position}
+				own.Search.Result, own.Search.Position = SearchListed, position
 			}
 			outbox.recordChannelListing(own.Receipt.Tag, ChannelListing{own.Receipt.Sequence, position}, checkpoint)
 		} else if accepted, exists := outbox.unlocated[listing.ID]; exists {

@@ -83,6 +83,8 @@ func (outbox *Outbox) listDurableRecords() []Record {
 	records, pendingTags := make([]Record, 0, len(outbox.entries)), outbox.listPendingTags()
 	for _, included := range outbox.entries {
 		record := included.Record
+		record.AwaitsWrite = outbox.staysCancellable(included)
+		included.AwaitsWrite = included.AwaitsWrite || record.AwaitsWrite // The write may succeed at any moment.
 		record.IsChannelClosed = record.IsChannelClosed || included.closureID != 0
 		switch {
 		case included.isStoring():
@@ -115,6 +117,11 @@ func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
 	if isStored {
 		w.stored, w.isCleanStopStored = w.outstanding.channelTable, false
 		outbox.confirmRenewals(w.outstanding.snapshot)
+		for _, record := range w.outstanding.snapshot.Records {
+			if stored := outbox.entriesByID[record.Receipt.ID]; stored != nil && !record.AwaitsWrite {
+				stored.AwaitsWrite = false
+			}
+		}
 		for _, stored := range w.outstanding.storing {
 			stored.Receipt.State = StatePending
 			outbox.receipts = append(outbox.receipts, stored.Receipt)

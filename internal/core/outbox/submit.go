@@ -102,6 +102,9 @@ func (outbox *Outbox) buildRecord(now clock.Network, channel Channel, submission
 		IsPublic: channel.IsPublic, IsUnlimited: channel.IsUnlimited, Renewal: renewal,
 		IsLinked: submission.IsLinked, IsSigned: submission.IsSigned, IsCancellable: !submission.MayHaveLeft,
 	}
+	if !submission.MayHaveLeft {
+		record.Search.Start = record.Search.Position
+	}
 	record.Receipt = Receipt{ID: signed.ID(), Tag: signed.Tag(), Sequence: signed.Sequence(), State: StateStoring, Owner: submission.Owner}
 	if channel.Name != "" {
 		channel.Tag, channel.Last = signed.Tag(), signed.Reference()

@@ -240,6 +240,8 @@ const (
 type Search struct {
 	Result   SearchResult
 	Position chain.Position
+	// Start is the first position that can list the broadcast. It is 0 before file version 8.
+	Start chain.Position
 }
 
 // Record is the durable state of one broadcast.
@@ -269,4 +271,6 @@ type Record struct {
 	IsLinked, IsSigned bool
 	// IsCancellable: the broadcast is pending, and no burst of it has ever started.
 	IsCancellable bool
+	// AwaitsWrite: no burst starts while the stored record has this flag, so IsCancellable holds after a crash too.
+	AwaitsWrite bool
 }

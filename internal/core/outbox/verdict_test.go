@@ -368,3 +368,32 @@ func TestRebuiltIndexGetsNoRenewalThatReadersCouldDeliverTwiceOrOutOfOrder(t *te
 		}
 	}
 }
+
+func TestIndexThatWasRebuiltBeforeASubmissionLimitsNoRenewalAfterALaterEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.rebuildIndex()
+	f.runUntil(1)
+	lost := f.submit("")
+	f.runUntil(f.round + burstSize)
+	outages["restart"](f, 1000*roundsPerHour)
+	f.directory.header.FirstOpenHour = startHour + 990
+	f.skipHistory()
+	f.signEpoch(f.directory.header)
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	f.runWithCheckpoints(300)
+	f.assertState(lost, outbox.StatePending)
+	f.directory.isRunning = true
+	f.assertRenewed(f.runUntilSent(lost)...)
+}
+
+// The lost state may have sent it, and readers no longer have its key.
+func TestRestoredBroadcastIsNotTakenForUnsentAfterARebuiltIndex(t *testing.T) {
+	f := newFixture(t)
+	restored := f.submit("")
+	f.stored.IsFromCleanStop, f.stored.IsRestored = true, true
+	outages["restart"](f, 1000*roundsPerHour)
+	f.directory.header.FirstOpenHour = startHour + 990
+	f.rebuildIndex()
+	f.runWithCheckpoints(300)
+	f.assertAttempts(restored)
+}

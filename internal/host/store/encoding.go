@@ -22,7 +22,7 @@ func getFormatVersion(magic string) uint32 {
 		return 4
 	}
 	if magic == outboxMagic {
-		return 7
+		return 8
 	}
 	return 1
 }

@@ -63,8 +63,8 @@ type storedRenewal struct {
 }
 
 // listPendingFlags returns the fields that storedRenewal.Flags holds, lowest bit first.
-func listPendingFlags(record *outbox.Record) [4]*bool {
-	return [...]*bool{&record.Renewal.IsUnsent, &record.IsLinked, &record.IsCancellable, &record.IsSigned}
+func listPendingFlags(record *outbox.Record) [5]*bool {
+	return [...]*bool{&record.Renewal.IsUnsent, &record.IsLinked, &record.IsCancellable, &record.IsSigned, &record.AwaitsWrite}
 }
 
 // storedOutboxTrailer ends the file in versions 3 and 4. From version 5 on, a list of storedRun follows it.
@@ -116,6 +116,8 @@ type storedRecordTail struct {
 	Search storedSearch
 	// Versions before 7 lack Owner.
 	Owner outbox.Owner
+	// Versions before 8 lack SearchStart.
+	SearchStart chain.Position
 }
 
 // storedRecord is the fixed-size part of an outbox.Record. The message and a storedRecordTail follow it.
@@ -220,7 +222,9 @@ func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 		}
 	}
 	tail = byteOrder.AppendUint64(append(tail, flags, byte(stored.Search.Result)), uint64(stored.Search.Position))
-	if receipt.Owner != (outbox.Owner{}) {
+	if stored.Search.Start != 0 { // It only falls.
+		tail = byteOrder.AppendUint64(append(tail, receipt.Owner[:]...), uint64(stored.Search.Start))
+	} else if receipt.Owner != (outbox.Owner{}) {
 		tail = append(tail, receipt.Owner[:]...)
 	}
 	// The fields of a pending record can change, and a full disk has no room for it to grow.
@@ -348,12 +352,15 @@ func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) 
 // decodeRecordTail reads the size and the bytes of a storedRecordTail, and restores its trailing zeros.
 func decodeRecordTail(input *decoder, version uint32, decoded *outbox.Record) {
 	padded := make([]byte, binary.Size(storedRecordTail{}))
-	searchOffset, maxSize := len(padded)-len(outbox.Owner{})-binary.Size(storedSearch{}), len(padded)
+	ownerOffset, maxSize := len(padded)-binary.Size(chain.Position(0))-len(outbox.Owner{}), len(padded)
+	searchOffset := ownerOffset - binary.Size(storedSearch{})
 	switch version {
 	case 5:
 		maxSize = searchOffset + len(storedLogLosses{})
 	case 6:
-		maxSize -= len(outbox.Owner{})
+		maxSize = ownerOffset
+	case 7:
+		maxSize = ownerOffset + len(outbox.Owner{})
 	}
 	size := int(decodeValue[uint8](input))
 	if size > maxSize {
@@ -391,7 +398,8 @@ func decodeRecordFields(input *decoder, version uint32, decoded *outbox.Record) 
 func (tail storedRecordTail) copyTo(record *outbox.Record) {
 	record.IsPublic, record.IsUnlimited, record.SubmittedAt = tail.Flags.IsPublic, tail.Flags.IsUnlimited, tail.SubmittedAt
 	record.IsChannelClosed, record.IsWithheld, record.ArrivalCount = tail.Exposure.IsChannelClosed, tail.Exposure.IsWithheld, tail.Exposure.ArrivalCount
-	record.Renewal, record.Search = outbox.Renewal{Key: tail.Renewal.Key, FirstHour: tail.Renewal.FirstHour}, outbox.Search(tail.Search)
+	record.Renewal = outbox.Renewal{Key: tail.Renewal.Key, FirstHour: tail.Renewal.FirstHour}
+	record.Search = outbox.Search{Result: tail.Search.Result, Position: tail.Search.Position, Start: tail.SearchStart}
 	record.Receipt.Owner = tail.Owner
 	for bit, isSet := range listPendingFlags(record) {
 		*isSet = tail.Renewal.Flags&(1<<bit) != 0

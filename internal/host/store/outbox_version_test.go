@@ -111,11 +111,21 @@ func TestOutboxOfVersion6IsReadWhole(t *testing.T) {
 	requireOutboxFile(t, "testdata/outbox-version-6", newVersion6Snapshot(t))
 }
 
-func TestOutboxOfVersion7HasFixedBytes(t *testing.T) {
+func newVersion7Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot := newVersion6Snapshot(t)
 	snapshot.Records[0].IsSigned, snapshot.Records[0].Receipt.Owner = true, outbox.Owner{31}
 	snapshot.Records = append(snapshot.Records, outbox.Record{Receipt: outbox.Receipt{State: outbox.StateListed, Owner: outbox.Owner{32}}})
-	expected := requireOutboxFile(t, "testdata/outbox-version-7", snapshot)
+	return snapshot
+}
+
+func TestOutboxOfVersion7IsReadWhole(t *testing.T) {
+	requireOutboxFile(t, "testdata/outbox-version-7", newVersion7Snapshot(t))
+}
+
+func TestOutboxOfVersion8HasFixedBytes(t *testing.T) {
+	snapshot := newVersion7Snapshot(t)
+	snapshot.Records[0].Search.Start, snapshot.Records[0].AwaitsWrite = 33, true
+	expected := requireOutboxFile(t, "testdata/outbox-version-8", snapshot)
 	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
 }
 

@@ -1,0 +1,16 @@
+# After a crash, a tip that was waiting at its desk could not be cancelled
+
+**Found by** reading, in an independent test of the deferral.
+
+**Symptom.** A tip that had never left, and was deferred for hours after a clean stop, became uncancellable at a crash. `retract` then published it with its retraction.
+
+**Cause.** A burst starts before a write records it, so only a clean stop proved that none had started.
+
+**Fix.** While a tip that has had no burst is held or deferred, its record has a flag, and no burst starts until a write without that flag has succeeded. The node drops the flag 4 s before the wait ends, because a tip that left just after a write would show that it had waited.
+Any other pending tip may really have left at a crash. So may one that only waits behind an earlier tip, as far as the disk shows.
+
+The same review found that a restored backup from a clean stop counted as proof that its tips had never left. After a rebuilt index, such a tip was renewed without limit, and could be delivered twice. A restoration now ends that proof.
+
+**Tests.** `TestDeferredBroadcastThatHasNeverLeftIsCancellableAfterCrashes`, `TestDeferredBroadcastLeavesOnlyAfterACrashCouldNotMakeItCancellable` and `TestRestoredBroadcastIsNotTakenForUnsentAfterARebuiltIndex`.
+
+**Cost.** Such a tip does not leave while the outbox cannot be written. The outbox's format has version 8.
