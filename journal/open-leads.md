@@ -10,11 +10,7 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 ## Relays and anonymity
 
-- Parents that fill their edge limit shorten the replay history, by reading. That matters only after most relays' time has stepped back by hours.
-- A node that serves only the waiting API does not open its outbox, and so erases nothing, by reading.
-- A deferred tip whose hour has not passed hides only among the returns from short outages, by calculation. That matters if tips are rare and crashing senders common.
 - A retried share of one or two tips can be reported as a violation of P4 by chance, because it is the best of 39 estimators.
-- Colluders can lower the count of a tag's arrivals to its floor, at which a run named 2.0% (3.5).
 
 ## The lab
 

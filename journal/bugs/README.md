@@ -242,6 +242,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The fault tests cut only the TCP of a desk that does not relay](harness-passes-datagrams-of-desks.md)
 - [The inbox's hidden field kept a channel's name](hidden-field-keeps-channel-name.md)
 - [A thread that was hidden for a minute got no new parts](hidden-thread-gets-no-parts.md)
+- [Open: hourly retries show again and again that their sender is online](hourly-retries-show-uptime.md)
 - [`identify` dropped the new key of a recovered member](identify-cancels-rotation.md)
 - [`identify` revoked a member whose first invitation had been cancelled](identify-revokes-readmitted-desk.md)
 - [A channel gap can name a tip that the reader has](idle-channel-gets-needless-gap.md)
@@ -584,6 +585,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: a webhook with two desks can miss a retraction](second-desk-hides-early-retraction.md)
 - [An epoch inherited an index that had no hash](second-epoch-inherits-no-index.md)
 - [A second `recover` undid the operator's own roster](second-recover-undoes-own-roster.md)
+- [Open: a desk that stops within 2 minutes of an acceptance can show that it has sent](seized-desk-shows-recent-tips.md)
 - [One `send` broadcast twice after an outage of its connection](send-duplicates-after-outage.md)
 - [One `send` broadcast twice if the data directory was restored meanwhile](send-duplicates-after-restore.md)
 - [net/http repeated a submission unasked](send-duplicates-after-stall.md)

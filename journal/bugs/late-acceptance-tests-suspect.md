@@ -28,6 +28,7 @@ A client that submits on a timer, or without waiting, is not affected.
 
 **Narrowed by checkpoints.** The directories now ask the relays for everyone, and one honest link supplies their checkpoint. Colluders need all of a node's links, which is 0.2^8 = 3·10⁻⁶ for the outbound ones alone,
 and each late checkpoint costs the channel a bit. A series of single tips has no budget to charge. The tests are `TestNeighborsCannotMoveTheAcceptanceWithinTheEffectDelay` and `TestLateCheckpointsEndAChannelUnlessTheNodeOrTheDirectoriesWereDown`.
+The expected failure is `TestNeighborsCannotMoveTheAcceptanceOfASingleTip`.
 
 ## Delayed acceptances
 

@@ -21,7 +21,7 @@ That costs one sync per batch, at moments that the public schedule gives. `TestH
 - A power failure loses the batch whose sync is in progress. A replay then crosses one honest relay of the tips in flight, as if that relay colluded.
 - A relay whose disk fails keeps no record. It counts as faulty.
 - A machine that is restored from a snapshot, and started with the snapshot's time, has the state of its first run. It must mix that run's cells, so it mixes their replays too. No rule can prevent that, and neither option below would.
-- The file covers about 10 hours. Network time never steps back beyond the activation of the roster in force.
+- The file covers about 10 hours, or by calculation a quarter of that if colluders fill all their edges. Network time never steps back beyond the activation of the roster in force.
 
 **Attempts with checkpoints.** Neither was kept. Both ran in the simulator on 6 schedules with 5 seeds each: 12 peers under load, of which 30% to 100% restart with clocks that are 5 or 60 minutes behind. Without either, all 30 runs keep the promises.
 

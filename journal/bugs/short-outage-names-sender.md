@@ -30,7 +30,8 @@ The kept schedule `withheld-tip-164` now simulates 3.6 hours of deferral among 4
 
 **What remains.** A desk that loses only its cells does not notice that outage.
 A tip that is not renewed hides only among the returns from outages of under about 2 hours, because its hour excludes the others. If outages last 8 hours on average, that is about 6 of the 72, by calculation.
-It matters where tips are so rare that those of crashed senders are a large share of the retried ones.
+That breaks no promise if outages are independent of sending. The tips that wait through short outages are then as small a share as those returns, so the two kinds together are named about 2 times in 72.
+`deferred-tips.toml` has only short outages, and names 1.8%.
 The draw is not stored, because it would date the tip's departure, so a desk that runs for a tenth of the interval sends in one of ten runs.
 
 **Upgrades and mass restarts.** They defer the tips that have not spread yet, which are those of a desk's last seconds. Exempting a restart of all nodes was rejected: a corrupt directory or a cut can make a desk's own outage look like one.

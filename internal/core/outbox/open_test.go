@@ -3,11 +3,14 @@ package outbox_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
 	"treecast/internal/testutil/knownbug"
+	"treecast/internal/testutil/rostertest"
 )
 
 // Colluders that alone hold an attempt suspect the desks that go down before its retry is overdue. Among 1,000 members, 20 honest desks go down in 2 hours.
@@ -55,4 +58,75 @@ func TestBroadcastWhoseCellsWereLostOutlastsALongAbsenceAndARebuiltIndex(t *test
 		violation = errors.New("it has failed, although no node has it")
 	}
 	knownbug.ExpectFailure(t, "gap-fails-undelivered-tip", violation)
+}
+
+// Each burst that colluders see rules out the desks that are offline then.
+func TestHourlyRetriesStayWithinTheLeakBudget(t *testing.T) {
+	f, conditions := newAnonymousFixture(t), ready
+	f.Roster.Parameters.MessageLifetimeHours, conditions.ArrivalProbability = 24, 1
+	f.resetNetwork()
+	f.SetConditions(conditions)
+	shed := f.submit("")
+	f.runUntil(24 * roundsPerHour)
+	hourCount := len(slices.CompactFunc(f.attemptRounds[shed.ID()], func(a, b int) bool { return a/roundsPerHour == b/roundsPerHour }))
+	withDefaults := rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	}).Roster
+	var violation error
+	if bits, budget := float64(hourCount)*roster.SlowUptimeBits, withDefaults.GetChannelBudget().Bits; bits > budget {
+		violation = fmt.Errorf("its bursts in %d different hours reveal up to %.1f bits; expected at most %.1f", hourCount, bits, budget)
+	}
+	knownbug.ExpectFailure(t, "hourly-retries-show-uptime", violation)
+}
+
+// A client that submits a single tip on each acceptance pauses for as long as its desk's neighbors withhold the checkpoints.
+func TestNeighborsCannotMoveTheAcceptanceOfASingleTip(t *testing.T) {
+	var acceptedRounds []int
+	for _, delayRounds := range []int{0, 5 * effectRounds} {
+		f := newAnonymousFixture(t)
+		sent := f.submitAndReturn("")
+		f.signCheckpoint(sent)
+		f.signReplication()
+		f.runUntil(f.round + delayRounds)
+		f.catchUp()
+		f.runWithCheckpoints(3 * acceptRound)
+		f.assertState(sent, outbox.StateAccepted)
+		acceptedRounds = append(acceptedRounds, f.finalRounds[sent.ID()])
+	}
+	var violation error
+	if acceptedRounds[0] != acceptedRounds[1] {
+		violation = fmt.Errorf("it is accepted in round %d instead of %d", acceptedRounds[1], acceptedRounds[0])
+	}
+	knownbug.ExpectFailure(t, "late-acceptance-tests-suspect", violation)
+}
+
+func TestStopJustAfterABurstLeavesAsManySealedReceiptsAsAtAnIdleDesk(t *testing.T) {
+	f, idle := newFixture(t), newFixture(t)
+	for batch := range 3 {
+		var sent []*message.Message
+		for index := range 43 {
+			sent = append(sent, f.submitMany(outbox.Submission{Payload: tip, IdempotencyKey: fmt.Sprint(batch, " ", index)}, 1)...)
+		}
+		f.assertAcceptedOnReturn(sent...)
+	}
+	f.restartConcealed()
+	idle.restartConcealed()
+	var violation error
+	if len(f.stored.Sealed) != len(idle.stored.Sealed) {
+		violation = fmt.Errorf("the outbox has %d; expected %d", len(f.stored.Sealed), len(idle.stored.Sealed))
+	}
+	knownbug.ExpectFailure(t, "seized-desk-shows-recent-tips", violation)
+}
+
+func TestStopBeforeAClientHasSeenTheAcceptanceLeavesNoID(t *testing.T) {
+	f := newFixture(t)
+	accepted := f.submit("")
+	f.assertAcceptedOnReturn(accepted)
+	f.RequestLastWrite()
+	f.store()
+	var violation error
+	if stored := f.stored.Conceal(func(message.ID) bool { return false }, f.Random); len(stored.Records) > 0 && stored.Records[0].Receipt.ID == accepted.ID() {
+		violation = errors.New("the outbox has the ID")
+	}
+	knownbug.ExpectFailure(t, "seized-desk-shows-recent-tips", violation)
 }

@@ -1,0 +1,15 @@
+# Open: hourly retries show again and again that their sender is online
+
+Found while [bounding a tip's retries](retries-name-sender.md).
+
+**Cause.** A tip whose trees have reached the leaves 120 times without a release gets one burst an hour, for a day. Each burst that colluders see rules out the desks that are offline then.
+That is up to 0.19 bits, and 4.6 bits in a day against a budget of 3.6 among 1,000 desks. It needs other desks to be offline in each hour. If outages last 8 hours on average, it is 0.35 bits a day. All of that is calculated.
+
+**Why no budget stops it.** Every attempt is evidence, and only an attempt delivers the tip. The first 120 arrivals already take most of what P4 permits: colluders named 2.8% after 100 bursts.
+So a budget would fail the tip a few hours into an overload, and a lost tip ranks above that exposure. A channel pays for these bursts, and then ends.
+
+**Rejected on paper.** Doubling the interval would reveal only 1.1 bits a day. But a tip would then wait for as long again as its fault has lasted. Under a corrupt monitor most bursts fail, so its mean delay would have no bound.
+
+Colluders can also lower the count of arrivals to its floor, by making hops look unreliable. [That run](retries-name-sender.md) named 2.0% (3.5), which keeps P4.
+
+Expected failure: `TestHourlyRetriesStayWithinTheLeakBudget`.
