@@ -14,3 +14,6 @@ The channel answered that the directories had no record of its last tip, which w
 **Test.** `TestRestartAfterAVoidListingFailsNoSuccessorOfAValidOne`.
 
 **Cost.** A successor whose predecessor is really lost has a few more bursts, and fails 128 checkpoints later.
+
+A restart while `--discard-history` lists a long history again was suspected of the same. The check waits until the node has offered its own log again, and that record survives a restart.
+So only a desk whose log lacks its channel's last tip can end that channel early, which loses no tip.
