@@ -13,6 +13,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The log's access times marked a correction's author, and dated searches](access-times-mark-author.md)
 - [The backup that `rotate directory` asked for could not reach the network](advised-backup-cannot-connect.md)
 - [Eight colluding neighbors could fake the spread of a tip](all-neighbors-collude.md)
+- [The correction of a public tip left with its desk's anonymous tips, and named their sender](amendment-shows-end-of-hold.md)
 - [The leak budget undercounted answers and amendments](amendments-go-uncharged.md)
 - [A tip's amendments could show its desk's tree rate](amendments-show-tree-rate.md)
 - [One neighbor could make a node strict without any message](announcements-cause-strict-mode.md)

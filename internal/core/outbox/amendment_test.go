@@ -95,3 +95,47 @@ func TestRetractionIsAcceptedOnceItsCorrectionHasReturned(t *testing.T) {
 	f.assertAcceptedOnReturn(correction)
 	f.assertState(retraction, outbox.StateAccepted)
 }
+
+// Every reader knows the desk of a public tip's amendment, and an asker that of its answer.
+func TestAmendmentOrAnswerDoesNotLeaveWithAnotherTip(t *testing.T) {
+	const sampleCount = 12
+	f := newLongLivedFixture(t)
+	for _, kind := range []uint8{message.FrameKindCorrection, message.FrameKindRetraction, message.FrameKindReply} {
+		for _, isPendingDuringOutage := range []bool{false, true} {
+			closeCount := 0
+			for range sampleCount {
+				f.round = 0
+				f.resetNetwork()
+				if f.runWithCheckpoints(1); !isPendingDuringOutage {
+					f.round = 200 * roundsPerHour // The hold lasts for up to 21 minutes.
+					f.Tick(f.getTime())
+				}
+				anonymous, attributable := f.submit(""), f.submitFrame(kind)
+				if isPendingDuringOutage {
+					f.restart()
+				}
+				if delays := f.measureDeferral(anonymous, attributable); max(delays[0], delays[1])-min(delays[0], delays[1]) < 20 {
+					closeCount++
+				}
+			}
+			if closeCount > sampleCount/3 {
+				t.Errorf("kind %d, pending during the outage: %t: %d of %d pairs left within 20 s; expected about 6%%", kind, isPendingDuringOutage, closeCount, sampleCount)
+			}
+		}
+	}
+}
+
+func TestRetractionLeavesWithItsDeferredTip(t *testing.T) {
+	f := newLongLivedFixture(t)
+	for range 8 {
+		f.round = 0
+		f.resetNetwork()
+		deferred := f.submitFrame(message.FrameKindTip)
+		retraction := f.submitFrame(message.FrameKindRetraction, deferred)
+		f.stored.AmendedIDs = map[message.ID][]message.ID{retraction.ID(): {deferred.ID()}}
+		f.restart()
+		if delays := f.measureDeferral(deferred, retraction); delays[1]-delays[0] > decisionRound {
+			t.Fatalf("the tip waited for %d s, and its retraction for %d s", delays[0], delays[1])
+		}
+	}
+}

@@ -76,7 +76,7 @@ func (outbox *Outbox) drawDeferrals(now clock.Instant, isAfterOutage bool) {
 		}
 		// It follows the other waits, which are too regular to hide a return.
 		from, spread := max(now.Local, waiting.decideAt, waiting.deferredUntil), outbox.getDeferralSpread(now.Network, waiting)
-		waiting.deferral = deferral{until: from.Add(time.Duration(shares[waiting.getDrawIndex()] * float64(spread))), latestAt: from.Add(spread)}
+		waiting.deferral = deferral{until: from.Add(shares.getDelay(waiting.draw, spread)), latestAt: from.Add(spread)}
 	}
 }
 

@@ -71,6 +71,7 @@ type transmission struct {
 	// No burst starts before deferredUntil (backoff.go) or heldUntil (hold.go).
 	deferredUntil, heldUntil clock.Local
 	deferral                 deferral
+	draw                     drawID
 	// isResumed: it has waited through a restart or a stalled write, and has yet to get its deferral.
 	isResumed bool
 	// awaitsPredecessor: Outbox.holdsSuccessors applies to an earlier broadcast of its channel, or to one of amendedIDs.

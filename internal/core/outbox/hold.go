@@ -70,33 +70,19 @@ func (outbox *Outbox) holdAfterOutage(now clock.Instant) {
 	outbox.deferAfterOutage(now, isReady)
 }
 
-// drawCount: the broadcasts share one draw, because the first of several would come sooner after the return. Those
-// with Record.IsSigned have another, because their recipient would know whose broadcasts leave with them.
-const drawCount = 2
-
-func (outbox *Outbox) drawShares() [drawCount]float64 {
-	return [drawCount]float64{outbox.random.Float64(), outbox.random.Float64()}
-}
-
-func (e *entry) getDrawIndex() int {
-	if e.IsSigned {
-		return 1
-	}
-	return 0
-}
-
 func (outbox *Outbox) drawHolds(now clock.Instant) {
 	spread := max(outbox.holdInterval.getDuration(), outbox.computeHoldSpread(now.Network.Sub(outbox.findBacklogStart(now.Network))))
 	if spread == 0 {
 		return
 	}
-	for index, share := range outbox.drawShares() {
-		outbox.heldUntil[index] = max(outbox.heldUntil[index], now.Local.Add(time.Duration(share*float64(spread))))
+	shares := outbox.drawShares()
+	outbox.heldUntil = max(outbox.heldUntil, now.Local.Add(shares.getDelay(commonDraw, spread)))
+	if end := now.Local.Add(spread); end > outbox.holdsEndAt {
+		outbox.holdsStartAt, outbox.holdsEndAt = now.Local, end
 	}
-	outbox.holdsEndAt = max(outbox.holdsEndAt, now.Local.Add(spread))
 	for _, waiting := range outbox.entries {
 		if !waiting.isFinal() {
-			waiting.heldUntil = outbox.heldUntil[waiting.getDrawIndex()]
+			waiting.heldUntil = max(waiting.heldUntil, now.Local.Add(shares.getDelay(waiting.draw, spread)))
 		}
 	}
 }
