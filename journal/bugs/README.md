@@ -435,6 +435,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A listener at another address could forward the node's proof](proof-names-no-address.md)
 - [Queries missed phrases with two word symbols, and words with a control character](query-misses-mixed-readings.md)
 - [Queries missed other dashes, fillers, half-width kana and words before a symbol](query-misses-variants.md)
+- [A desk with a download budget retried a tip that all its neighbors had offered](queued-offers-are-not-counted.md)
 - [Queued one-shot tips added up to name their sender](queued-tips-add-up.md)
 - [Copies at the quiet pace counted as retries](quiet-copies-count-as-retries.md)
 - [A desk's queue outlasted its drain limit in a quiet network](quiet-desk-queue-is-slow.md)

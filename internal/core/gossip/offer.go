@@ -42,6 +42,10 @@ func (gossip *Gossip) handleOffers(now clock.Local, neighbor *link, offers []wir
 	for _, received := range offers {
 		need := gossip.Inbox.RateOffer(received.Key(), received.HasToken)
 		if need == inbox.NeedListed || need == inbox.NeedUnlisted && (!gossip.declineOffer(now, neighbor, received) || gossip.deferOffer(now, neighbor, received, r.receivedCount)) {
+			// An offer that the budget allows now can still wait for a minute behind declined ones.
+			if need == inbox.NeedUnlisted && gossip.Inbox.Budget.IsLimited() && len(r.offers) > 0 && neighbor.isRegular() {
+				gossip.Inbox.DeclineOffer(now, received.Key(), received.HasToken, neighbor.holderBit, gossip.dialer.getQuorum())
+			}
 			wanted := gossip.getWant(now, received.Short)
 			wanted.referenceCount++
 			wanted.holderBits |= neighbor.holderBit
