@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -93,7 +94,12 @@ func TestNonceThatCannotBeReadOrSyncedIsAnError(t *testing.T) {
 	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
 	store, _ := openOutbox(t, files)
 	requireNoError(t, store.WriteOutbox(&snapshot))
-	files.failPath(testNonceFile, operationSync, syscall.EIO)
+	files.setFault(func(called operation, path string) error {
+		if called == operationSync && strings.HasPrefix(path, testNonceFile) {
+			return syscall.EIO
+		}
+		return nil
+	})
 	requireError(t, store.WriteOutbox(&snapshot), ErrOutcomeUnknown)
 	files.failPath(testNonceFile, operationOpen, syscall.EACCES)
 	_, err := store.ReadOutbox()

@@ -95,14 +95,18 @@ func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(opened)
 	if nonces.Current == nonces.Previous { // otherwise a failed write may have left either in the file
 		nonces.Current = generateRandomID()&^generationMask | store.OutboxGeneration()
 	}
 	if err := writeOutbox(*nonces); err != nil {
+		closeQuietly(opened)
 		return err
 	}
-	switch err := writeOutboxNonce(options, opened, *nonces); {
+	err = writeOutboxNonce(options, opened, *nonces)
+	if closeQuietly(opened); isEIO(err) {
+		err = replaceOutboxNonce(options, nonces.Current)
+	}
+	switch {
 	case err == nil:
 		nonces.Previous = nonces.Current
 	case nonces.Previous != 0:
@@ -113,11 +117,31 @@ func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error
 
 // writeOutboxNonce overwrites the file in place, which needs no free space. It fits in one sector.
 func writeOutboxNonce(options *Options, opened file, nonces outboxNonces) error {
-	stored := storedNonce{nonces.Current, readBirthTime(options.OutboxNonceFile)}
-	encoded := encodeDocument(outboxNonceMagic, options.Network, appendValue(nil, stored))
+	encoded := encodeOutboxNonce(options, nonces.Current, options.OutboxNonceFile)
 	if nonces.Previous != 0 && nonces.Previous != invalidNonce {
 		return writeAndSync(opened, encoded, 0)
 	}
 	return errors.Join(opened.Truncate(int64(len(encoded))), writeAndSync(opened, encoded, 0),
 		options.files.syncDirectory(filepath.Dir(options.OutboxNonceFile)))
+}
+
+// replaceOutboxNonce moves the nonce to a new file. The kernel reads a block before it overwrites a part, so a bad sector fails every write in place.
+func replaceOutboxNonce(options *Options, nonce uint64) error {
+	files, temporaryPath := options.files, options.OutboxNonceFile+temporarySuffix
+	if err := removeIfExists(files, temporaryPath); err != nil {
+		return err
+	}
+	created, err := files.openFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeAndSync(created, encodeOutboxNonce(options, nonce, temporaryPath), 0), created.Close()); err != nil {
+		return errors.Join(err, files.remove(temporaryPath))
+	}
+	return errors.Join(files.rename(temporaryPath, options.OutboxNonceFile), files.syncDirectory(filepath.Dir(temporaryPath)))
+}
+
+// encodeOutboxNonce returns the content for the file at path.
+func encodeOutboxNonce(options *Options, nonce uint64, path string) []byte {
+	return encodeDocument(outboxNonceMagic, options.Network, appendValue(nil, storedNonce{nonce, readBirthTime(path)}))
 }

@@ -61,3 +61,21 @@ func TestUnreadableNonceFileMarksTheOutboxAsRestored(t *testing.T) {
 		requireEqual(t, "the snapshot is intact and restored", reflect.DeepEqual(reopenWithUnreadablePage(t, files, testNonceFile, 0), expected), true)
 	})
 }
+
+func TestNonceFileWhoseBlockCannotBeOverwrittenIsReplaced(t *testing.T) {
+	files, snapshot := storeLargeOutbox(t)
+	store, _ := openOutbox(t, files)
+	damaged := files.cached[testNonceFile]
+	files.setFault(func(called operation, path string) error {
+		if called == operationWrite && files.cached[path] == damaged {
+			return syscall.EIO
+		}
+		return nil
+	})
+	requireNoError(t, store.WriteOutbox(&snapshot))
+	killStore(t, store, files)
+	files.losePower(0)
+	store, stored := openOutbox(t, files)
+	requireEqual(t, "IsRestored", stored.IsRestored, false)
+	requireNoError(t, store.Close())
+}
