@@ -49,6 +49,7 @@ func (gossip *Gossip) handleOffers(now clock.Local, neighbor *link, offers []wir
 			wanted := gossip.getWant(now, received.Short)
 			wanted.referenceCount++
 			wanted.holderBits |= neighbor.holderBit
+			gossip.settleEarlierOffer(r, wanted)
 			r.offers = append(r.offers, offer{received, wanted, r.receivedCount, now, need})
 		} else if neighbor.holderBit != 0 {
 			if entry := gossip.Inbox.FindPooled(received.Short); entry != nil {
@@ -58,6 +59,18 @@ func (gossip *Gossip) handleOffers(now clock.Local, neighbor *link, offers []wir
 		r.receivedCount++
 	}
 	return nil
+}
+
+// settleEarlierOffer lets a repeated offer replace the queued one. After a failure, the links take turns
+// for a want more slowly than they repeat its offer, so their queues would grow until their windows close.
+func (gossip *Gossip) settleEarlierOffer(r *receiver, wanted *want) {
+	if len(wanted.failures) == 0 {
+		return
+	}
+	if index := slices.IndexFunc(r.offers, func(queued offer) bool { return queued.want == wanted }); index >= 0 {
+		gossip.releaseWant(wanted)
+		r.offers = slices.Delete(r.offers, index, index+1)
+	}
 }
 
 // pullOffers requests the link's offers, oldest first, until window requests are open.
