@@ -10,11 +10,9 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 
 ## Relays and anonymity
 
-- A retried share of one or two tips can be reported as a violation of P4 by chance, because it is the best of 39 estimators.
 
 ## The lab
 
-- `crash_time` ignores the second check of large networks, by reading.
 - Three kept schedules [pass under their mutation](../docs/fault-testing.md).
 
 ## From the independent tests of 25a6ab51 and its fixes

@@ -56,10 +56,34 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 | A run awaits no deferral of over 10 minutes, and submits no successor after its deadline | Kept. Schedules with the rules of 50,000 desks await theirs |
 | The open schedule of framing became a test of the monitor's exclusions | Kept, because one seed in 140 showed the bug. Nothing shows its pending tips |
 | `withheld-tip-164` and `NoTipIsAccepted` need `-long` | Kept. CI runs the first among 10 peers |
-| The simulated operator takes the index's hash from one relay, where the command needs two | Not repaired |
+| The simulated operator takes the index's hash from one relay, where the command needs two | Repaired: it needs two of the epoch's directories |
 | `failBackWithEqualSerial` sends a tip first, which avoids a needless gap in a network that has sent nothing | Kept, because [that gap is right](bugs/lost-links-cause-a-gap.md) |
 | The test of inode numbers checks their variance, not their absence; rosters guarantee 48 tree rates, not 160 | They follow the product |
 
+## The floor, the checkers' own tests and the later fixes
+
+| Change | Verdict |
+|---|---|
+| A floor counts only from a tip's listing on | [Replaced](bugs/floor-passes-within-the-history.md). It still gave false reports, and checked neither a voided listing nor the history of a second one. Each listing is checked now |
+| The checkers' own unit tests | Stricter than before. The changed delivery times only keep the new limit on a catch-up from firing too. No test had triggered four rules on the chain and two on skips; `chain_test.go` does |
+| The tests of the roster's download | Unchanged, apart from a helper |
+| The gateway and the router | Stricter: the gateway refuses to change a mapping's host, and `join` must print the address |
+| `TestSecretFileGuardsItsTip` | As strict. Both commands must still refuse with `tip_retracted` |
+| `TestCorruptOutboxIsAnError` damages two pages | It follows the product. `outboxparity_test.go` requires the repair of one |
+| The tests of cancellation queue 192 fillers | As strict. Every check remains, the restart still has 23 pending tips, and no cancelled filler may be delivered |
+| The merge of a desk that only one copy has given a new key | Stricter: `readmit --all` must not undo it |
+| Rosters guarantee 32 tree rates, not 48 | It follows the product, which is a cost of the revocations' branches |
+| The feeds' tests count releases, not admissions | As strict: the expected counts are the same, and a new test bounds the queue. A rate that does not grow releases 20 in a round, so the bound of 21 still tells them apart |
+| The two tests that replace `TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds` | Stricter: a flood too must be archived first |
+| Three known issues became limits in the README | No test changed. The first, a tip that a fork loses without a gap, is still a loss; it needs more faulty directories than a quorum tolerates |
+
+## Leads and old bugs that were checked
+
+- **`crash_time` ignores no second check.** The checkpoints have replaced that check. Under the rules of large networks, the estimator names 19 of 56 senders in `leave-on-accept`, against 11 of 55 without them.
+- **No limit of 32,768 channel gaps remains.** `TestAnyNumberOfChannelsContinuesAfterATimeGap` continues 33,300 channels. It runs on the inbox with a log in memory, not on processes.
+- **Gossip's rules against withholding** had no test. The mutations `supplier-penalty`, `supplier-turns` and `hedged-request` each fail one in `withholding_test.go`.
+- **`bar-of-lost-keys` had survived,** because its test's message kept an early key. `TestReplayIsNotDeliveredEarlyAfterTheLossOfItsKey` fails under it.
+
 ## Not reviewed yet
 
-The checkers' own unit tests, the rule that a floor counts only from a tip's listing on, the changed tests of the roster's download, the gateway and the router, and `TestSecretFileGuardsItsTip`, whose other secret now has its own checksum.
+The new rule for the floor, and that [one named sender](bugs/one-named-tip-violates-p4.md) leaves P4 undecided.

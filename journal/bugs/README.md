@@ -22,6 +22,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [During a pending roster, `appoint` did not say until when the service must run](appointment-omits-grant-time.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
 - [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
+- [Open: a backlog on thin, lossy uplinks takes over 30 s to be accepted](backlog-on-lossy-uplinks.md)
 - [Deleting the nonce file did not protect a copy from before the upgrade](backup-before-upgrade-reuses-sequence.md)
 - [The advised backup restored a pin without its retraction](backup-drops-retraction-of-pin.md)
 - [A backup kept the confirmation of `recover --no-network`](backup-keeps-no-network-flag.md)
@@ -390,6 +391,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip with a token of the previous key stayed pending for minutes](old-token-keeps-tip-pooled.md)
 - [One gap or fork disabled checks for the rest of a run](one-gap-disables-checks.md)
 - [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)
+- [One named sender in a tiny sample counted as a violation of P4](one-named-tip-violates-p4.md)
 - [New relays formed a second network if one old relay was cut off with the directory node](one-neighbor-counts-as-spread.md)
 - [One neighbor could name the sender of a series of single tips](one-neighbor-names-series.md)
 - [An open list never marked a tip that was retracted after retention had removed it](open-page-misses-retraction.md)
@@ -504,6 +506,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A repeated correction was counted after its own first attempt](repeat-counts-its-own-attempt.md)
 - [The repeat of a correction reported the previous revision](repeat-gets-stale-revision.md)
 - [A repeated idempotency key ignored `last` and `public`](repeated-key-ignores-flags.md)
+- [A reused token kept desks catching up, and filled their queues of offers](repeated-offers-queue-up.md)
 - [After a repeated `revoke` and a snapshot, `recover` revoked a desk that had returned](repeated-revoke-outlives-return.md)
 - [One member kept a tip from chosen relays](repeated-withdrawal-blocks-tip.md)
 - [`appoint` could take a directory's key from a host that was being replaced](replaced-host-gives-directory-key.md)

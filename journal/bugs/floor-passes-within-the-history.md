@@ -17,4 +17,5 @@ A first version discounted every long interval. Relays would then have kept tips
 **Cost.** Relays keep the history for as much longer as the step was. A corrupt directory can do that for an outage too. `history_mib` still bounds the size.
 
 **A false report.** The checker blamed the floor in the random schedules 44000102 and 92000509. There, an epoch had discarded the history and reused positions that an earlier floor had passed.
-It now counts only the floors since a tip's listing. The test is `TestFloorPassesNoPositionThatIsListedOnlyLater`.
+A first repair counted only the floors since a tip's first listing. It still compared the position of the last listing with the replication of the first, and so failed 90001418, in which an epoch lists a tip again.
+The checker now compares each listing, also a voided one, with the floors of the epochs that contain it. The tests are `TestFloorIsComparedWithEachListingThatItsEpochContains` and the schedule `position-reused-below-an-earlier-floor`.

@@ -160,8 +160,20 @@ type placement struct {
 // listingIndex is the chain as the last epoch has it.
 type listingIndex struct {
 	// placements is indexed by submission number.
-	placements []placement
-	ids        map[chain.Position]message.ID
+	placements   []placement
+	ids          map[chain.Position]message.ID
+	replications []replication
+}
+
+// replication is the fate of one listing of a submission, which a later epoch may have voided.
+type replication struct {
+	header   *chain.Header
+	number   int
+	position chain.Position
+	// at is when a checkpoint first declared it replicated, or forever.
+	at time.Duration
+	// isAmbiguous: it is listed or replicated in a branch of a permitted fork.
+	isAmbiguous bool
 }
 
 type epochPosition struct {
@@ -179,7 +191,7 @@ func (epoch signedEpoch) getIndexStart() chain.Position {
 
 // checkListings checks invariant 3.
 func (checker *Checker) checkListings(report *Report) listingIndex {
-	index := listingIndex{slices.Repeat([]placement{{listedAt: forever, replicatedAt: forever, lowestPosition: chain.MaxPosition}}, len(checker.broadcasts)), map[chain.Position]message.ID{}}
+	index := listingIndex{slices.Repeat([]placement{{listedAt: forever, replicatedAt: forever, lowestPosition: chain.MaxPosition}}, len(checker.broadcasts)), map[chain.Position]message.ID{}, nil}
 	lastEpoch := checker.chain.epochs[len(checker.chain.epochs)-1]
 	positions, successors := map[message.ID]epochPosition{}, map[chain.Position]chain.Position{}
 	var repeated, misplaced finding
@@ -218,7 +230,7 @@ func (checker *Checker) checkListings(report *Report) listingIndex {
 	}
 	report.addViolation("I3", "messages or sequences that are listed twice", repeated)
 	report.addViolation("I3", "listings that do not follow their predecessor", misplaced)
-	checker.findReplications(index.placements)
+	index.replications = checker.findReplications(index.placements)
 	return index
 }
 
@@ -233,28 +245,32 @@ func (checker *Checker) isPredecessor(id message.ID, number int) bool {
 	return predecessor.tag == successor.tag && predecessor.sequence == max(successor.sequence-1, 1)
 }
 
-// findReplications sets replicatedAt and replicatedBy.
-func (checker *Checker) findReplications(placements []placement) {
-	type listed struct {
-		checkpoint *chain.Checkpoint
-		number     int
-	}
-	var unreplicated []listed
+// findReplications sets replicatedAt and replicatedBy, and returns an element for each listing of a submission.
+func (checker *Checker) findReplications(placements []placement) (replications []replication) {
+	var unreplicated []int // indexes of replications
 	for _, checkpoint := range checker.chain.checkpoints {
-		for _, listing := range checkpoint.Listings {
+		isAmbiguous := checker.chain.isAmbiguous(checkpoint)
+		for offset, listing := range checkpoint.Listings {
 			if number, isHonest := checker.numbers[listing.ID]; isHonest {
-				unreplicated = append(unreplicated, listed{checkpoint.Checkpoint, number})
+				unreplicated = append(unreplicated, len(replications))
+				replications = append(replications, replication{&checkpoint.Header, number, checkpoint.Listed.First + chain.Position(offset), forever, isAmbiguous})
 			}
 		}
 		// Directories that have yet to learn of the next epoch can sign later than their successors.
 		isSuperseded := int(checkpoint.Epoch) < len(checker.chain.epochs) && checkpoint.at > checker.chain.epochs[checkpoint.Epoch].at
-		unreplicated = slices.DeleteFunc(unreplicated, func(earlier listed) bool {
-			isCovered := earlier.checkpoint.Listed.End <= checkpoint.ReplicatedEnd && checker.chain.epochs[checkpoint.Epoch-1].Contains(&earlier.checkpoint.Header)
-			if placed := &placements[earlier.number]; isCovered && checkpoint.at < placed.replicatedAt {
-				placed.replicatedAt, placed.replicatedBy = checkpoint.at, checkpoint.Checkpoint
-				placed.isAmbiguous = placed.isAmbiguous || checker.chain.isAmbiguous(checkpoint)
+		unreplicated = slices.DeleteFunc(unreplicated, func(index int) bool {
+			earlier := &replications[index]
+			if earlier.header.Listed.End > checkpoint.ReplicatedEnd || !checker.chain.epochs[checkpoint.Epoch-1].Contains(earlier.header) {
+				return false
 			}
-			return isCovered && !isSuperseded
+			if checkpoint.at < earlier.at {
+				earlier.at, earlier.isAmbiguous = checkpoint.at, earlier.isAmbiguous || isAmbiguous
+			}
+			if placed := &placements[earlier.number]; checkpoint.at < placed.replicatedAt {
+				placed.replicatedAt, placed.replicatedBy, placed.isAmbiguous = checkpoint.at, checkpoint.Checkpoint, placed.isAmbiguous || isAmbiguous
+			}
+			return !isSuperseded
 		})
 	}
+	return replications
 }

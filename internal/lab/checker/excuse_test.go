@@ -229,15 +229,37 @@ func TestPendingBroadcastIsExcusedOnlyIfItsSenderAnnouncesADeferral(t *testing.T
 	}
 }
 
-func TestFloorPassesNoPositionThatIsListedOnlyLater(t *testing.T) {
-	for listedAt, expectedCount := range map[time.Duration]int{5 * second: 1, 20 * second: 0} {
+// Epoch 1 lists the broadcast at position 5, and replicates it at 10 s. Epoch 2 voids that, and replicates it at position 0 at 100 s.
+func TestFloorIsComparedWithEachListingThatItsEpochContains(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		epoch         chain.EpochID
+		floor         chain.Position
+		at            time.Duration
+		expectedCount int
+	}{
+		{"early floor beyond the voided listing", 1, 6, 20 * second, 1},
+		{"early floor beyond a position that is reused later", 1, 2, 20 * second, 0},
+		{"floor after the history of the voided listing", 1, 6, 70 * second, 0},
+		{"early floor beyond the second listing", 2, 1, 110 * second, 1},
+		{"floor after the history of the second listing", 2, 6, 160 * second, 0},
+	} {
 		f, report := newFixture(t), Report{}
-		f.RecordEpoch(0, &chain.Epoch{})
-		passing := &chain.Checkpoint{Header: chain.Header{Epoch: 1, Floor: 4}}
-		f.chain.checkpoints = []signedCheckpoint{{passing, 10 * second}}
-		f.checkFloor(&report, []placement{{isListed: true, position: 2, listedAt: listedAt, replicatedAt: listedAt + second, replicatedBy: passing}})
-		if len(report.Violations) != expectedCount {
-			t.Errorf("a listing at %s has the violations %q; expected %d", listedAt, report.Violations, expectedCount)
+		f.setHistory(60 * second)
+		f.accept(oneShot)
+		terms := []chain.Term{{ID: 1}, {ID: 2}}
+		f.RecordEpoch(0, &chain.Epoch{Terms: terms[:1]})
+		f.RecordEpoch(90*second, &chain.Epoch{Terms: terms})
+		addCheckpoint := func(header chain.Header, at time.Duration, listings ...chain.Listing) {
+			f.chain.checkpoints = append(f.chain.checkpoints, signedCheckpoint{&chain.Checkpoint{Header: header, Listings: listings}, at})
+		}
+		listing := chain.Listing{ID: f.receipts[oneShot].ID}
+		addCheckpoint(chain.Header{Epoch: 1, Height: 1, Listed: chain.Range{First: 5, End: 6}, ReplicatedEnd: 6}, 10*second, listing)
+		addCheckpoint(chain.Header{Epoch: 2, Height: 1, Listed: chain.Range{End: 1}, ReplicatedEnd: 1}, 100*second, listing)
+		addCheckpoint(chain.Header{Epoch: test.epoch, Height: 2, Floor: test.floor}, test.at)
+		f.chain.sortCheckpoints()
+		if f.checkFloor(&report, f.checkListings(&report).replications); len(report.Violations) != test.expectedCount {
+			t.Errorf("%s: the violations are %q; expected %d", test.name, report.Violations, test.expectedCount)
 		}
 	}
 }

@@ -27,7 +27,8 @@ func (report *Report) checkExposure(plan *scenario.Plan, shares NamedShares) {
 		description := fmt.Sprintf("of %s, %s named %s", subject, named.Estimator, named)
 		switch {
 		case named.High <= MaxNamedShare:
-		case named.Low > MaxNamedShare || named.High-named.Share <= maxDecisiveMargin:
+		// P4 itself permits one named sender with a probability of MaxNamedShare or more, however small the sample is.
+		case named.NamedCount > 1 && (named.Low > MaxNamedShare || named.High-named.Share <= maxDecisiveMargin):
 			report.Violations = append(report.Violations, Violation{"P4", description + "; the limit of the interval is 5%"})
 		default:
 			undecided.add(1, "%s", description)

@@ -73,22 +73,23 @@ func (checker *Checker) findSizeLimits() []time.Duration {
 	return limits
 }
 
-// checkFloor checks that the floor passes no broadcast within the history that follows its replication.
-func (checker *Checker) checkFloor(report *Report, placements []placement) {
+// checkFloor checks that the floor passes no listing within the history that follows its replication. An epoch that
+// voids a listing reuses its position, so each listing is compared with the floors of the epochs that contain it.
+func (checker *Checker) checkFloor(report *Report, replications []replication) {
 	var found finding
 	sizeLimits, history := checker.findSizeLimits(), checker.getLeastHistory()
 	risen := slices.CompactFunc(slices.DeleteFunc(slices.Clone(checker.chain.checkpoints), checker.chain.isAmbiguous),
 		func(a, b signedCheckpoint) bool { return a.Epoch == b.Epoch && a.Floor == b.Floor })
-	for number, placed := range placements {
-		if placed.replicatedBy == nil || !placed.isListed || placed.isAmbiguous {
+	for _, listed := range replications {
+		if listed.at == forever || listed.isAmbiguous {
 			continue
 		}
 		index := slices.IndexFunc(risen, func(signed signedCheckpoint) bool {
-			// An epoch that discards the history can reuse positions that an earlier floor had passed.
-			return signed.at >= placed.listedAt && signed.Floor > placed.position && checker.chain.epochs[signed.Epoch-1].Base.Floor <= placed.position
+			epoch := checker.chain.epochs[signed.Epoch-1]
+			return signed.Floor > listed.position && epoch.Base.Floor <= listed.position && epoch.Contains(listed.header)
 		})
-		if index >= 0 && risen[index].at < min(placed.replicatedAt+history-floorTolerance, sizeLimits[number]) {
-			found.add(1, "broadcast %d, replicated at %.1f s and passed at %.1f s", number, placed.replicatedAt.Seconds(), risen[index].at.Seconds())
+		if index >= 0 && risen[index].at < min(listed.at+history-floorTolerance, sizeLimits[listed.number]) {
+			found.add(1, "broadcast %d, replicated at %.1f s and passed at %.1f s", listed.number, listed.at.Seconds(), risen[index].at.Seconds())
 		}
 	}
 	report.addViolation("I7", "broadcasts that the floor passed within the history", found)

@@ -64,7 +64,7 @@ func (checker *Checker) checkInvariants(report *Report) {
 	checker.checkBars(report, index.placements)
 	checker.checkProgress(report, index)
 	checker.checkSkippedIDs(report)
-	checker.checkFloor(report, index.placements)
+	checker.checkFloor(report, index.replications)
 }
 
 // dateDecision sets effectiveAt for checkMinorityAcceptance.

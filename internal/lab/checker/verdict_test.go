@@ -93,6 +93,12 @@ func TestAllClearNeedsEveryPromise(t *testing.T) {
 		{"small sample", "NOT SHOWN P4: undecided", false, func(_ *fixture, shares *NamedShares) {
 			shares.ByChannelLength[1] = nameSenders(0, 50)
 		}},
+		{"one named retry", "NOT SHOWN P4: undecided", false, func(_ *fixture, shares *NamedShares) {
+			shares.Retried = new(nameSenders(1, 1))
+		}},
+		{"two named retries", "BROKEN P4: of the retried broadcasts", false, func(_ *fixture, shares *NamedShares) {
+			shares.Retried = new(nameSenders(2, 2))
+		}},
 		{"no retry", "NOT SHOWN P4: no broadcast is known", false, func(_ *fixture, shares *NamedShares) {
 			shares.Retried = nil
 		}},

@@ -306,9 +306,13 @@ func (operator *operator) findBase(now time.Duration, relays []*peer) (chain.Hea
 	case base.Listed.End > base.IndexStart && (hasIndexFailed || !slices.ContainsFunc(statuses, hasIndex)):
 		return base.WithoutUnreplicated(), chain.IndexFromFloor
 	case operator.isBaseWithheld():
-		for _, relay := range relays {
-			if hash, _ := relay.core.ReadIndexHash(chain.Range{First: base.IndexStart, End: base.ReplicatedEnd}); hash != nil {
-				return base.CutAtReplicated(*hash), chain.IndexInherited
+		// As in the command, two of the epoch's directories must give the same hash, unless it has only one.
+		directories, countByHash := operator.listDirectories(), map[chain.Hash]int{}
+		for _, directory := range operator.listReachable(now, directories) {
+			if hash, _ := directory.core.ReadIndexHash(chain.Range{First: base.IndexStart, End: base.ReplicatedEnd}); hash != nil {
+				if countByHash[*hash]++; countByHash[*hash] == min(len(directories), 2) {
+					return base.CutAtReplicated(*hash), chain.IndexInherited
+				}
 			}
 		}
 		return base.WithoutUnreplicated(), chain.IndexFromFloor
