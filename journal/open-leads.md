@@ -11,10 +11,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 ## Relays and anonymity
 
 
-## The lab
-
-- Three kept schedules [pass under their mutation](../docs/fault-testing.md).
-
 ## From the independent tests of 25a6ab51 and its fixes
 
 From reading, unless a run is named:

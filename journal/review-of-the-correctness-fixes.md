@@ -75,6 +75,9 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 | Rosters guarantee 32 tree rates, not 48 | It follows the product, which is a cost of the revocations' branches |
 | The feeds' tests count releases, not admissions | As strict: the expected counts are the same, and a new test bounds the queue. A rate that does not grow releases 20 in a round, so the bound of 21 still tells them apart |
 | The two tests that replace `TestRetentionFreesAFullDiskAndArchivesFirstWhatTheReserveHolds` | Stricter: a flood too must be archived first |
+| An upgraded channel whose predecessor was not imported fails only after the directories' verdicts | It follows the product. The test still requires the failure and the channel's end, and now a busy answer before them |
+| Three tests of `plan` ask for a higher p99 | They follow [the corrected model](bugs/plan-omits-window-of-single-tips.md). Those limits are inputs, and the expected recommendations are the same |
+| The test of inode numbers waits between writes; the test of the nonce fails its temporary file too | As strict. The variance has the same limit, and a new test covers a burst |
 | Three known issues became limits in the README | No test changed. The first, a tip that a fork loses without a gap, is still a loss; it needs more faulty directories than a quorum tolerates |
 
 ## Leads and old bugs that were checked
@@ -83,6 +86,8 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 - **No limit of 32,768 channel gaps remains.** `TestAnyNumberOfChannelsContinuesAfterATimeGap` continues 33,300 channels. It runs on the inbox with a log in memory, not on processes.
 - **Gossip's rules against withholding** had no test. The mutations `supplier-penalty`, `supplier-turns` and `hedged-request` each fail one in `withholding_test.go`.
 - **`bar-of-lost-keys` had survived,** because its test's message kept an early key. `TestReplayIsNotDeliveredEarlyAfterTheLossOfItsKey` fails under it.
+- **Some random schedules run for minutes,** and the product does not spin in them. 90002482 and 90002496 pass after they have awaited a deferral of over 3 simulated hours, at 0.01 s per second.
+  90002512, 90001980 and 90002280 add flooding colluders, advance at 0.1 to 0.2 s per second, and were not run to their end. The heap of the last grew to 0.9 GiB in 2,100 s, which is not traced.
 
 ## Not reviewed yet
 

@@ -23,7 +23,8 @@ So the check is not part of CI, where it would fail for unrelated changes.
 All 27 of those mutations were run again at commit 4d81d95 or later, and none survived.
 
 At commit 7c4aec3, a test failed under 61 of all 62 mutations. `exclusion-reset` timed out on a loaded machine, but its schedule failed under `-schedules`.
-[Three listed schedules](../../docs/fault-testing.md#mutations) had drifted again, and have no new seed.
+Later, the schedules of `time-proof`, `chained-drain`, `extended-drain` and `retry-series` had drifted again. Among the seeds from 4 on, the first that failed under each mutation was 4, 6, 10 and 12.
+The last schedule took 33 instead, because the real code needs nearly its whole drain limit with 12. All [ten listed schedules](../../docs/fault-testing.md#mutations) then failed under their mutation, and passed without it.
 
 The other 20 schedules were not run under a mutation. The fixes of four now have one, `queue-rounds`, `unused-roster` or `renewal`, which a unit test catches.
 Nine, the `schedule-*` files, name no fix, and seven have no mutation of their own.
