@@ -23,7 +23,6 @@ From reading, unless a run is named:
 
 From reading, unless a run is named:
 
-- Near `fault_bound`, false losses of the majority defer a desk's pending tips. So may a restart of all nodes without a quorum.
 - `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
 
 ## Not run

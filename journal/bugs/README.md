@@ -184,6 +184,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A fake load let a series of single tips name its desk](fake-load-links-single-tips.md)
 - [Two liars in a large outage gave running relays false gaps](false-claims-cause-time-gap.md)
 - [Neighbors that claimed a higher head kept a desk busy](false-heights-keep-desk-busy.md)
+- [Near the fault bound, nodes lost their majority by chance](false-loss-of-majority-defers-tips.md)
 - [One start with a fast clock blocked all revocations for hours](fast-clock-blocks-revocations.md)
 - [A desk's fast clock dated its log in the future](fast-clock-dates-log-in-future.md)
 - [`set` accepted a `fault_bound` that the protocol cannot keep](fault-bound-above-acceptance-limit.md)

@@ -6,11 +6,13 @@ import "math"
 // relays are reachable" against "half are". By Wald's bound, a node that reaches
 // at most half gains n nats from a given start with probability at most e^-n.
 const (
-	// majorityGainScore is ln(1000), and majorityLossScore is ln(1000) below the
-	// cap: each wrong verdict has a probability of at most 1/1000 per excursion.
+	// majorityGainScore is ln(1000). majorityLossScore is ln(200,000) below maxScore, which a gain
+	// sets, because a false loss defers the node's pending broadcasts by up to hours.
 	majorityGainScore = 6.9
 	majorityLossScore = 4.6
-	maxScore          = 11.5
+	maxScore          = 16.8
+	// Below doubtScore more probes are scored, so that a real loss shows within seconds.
+	doubtScore = maxScore - 1.4
 )
 
 // majorityTest is a sequential probability ratio test on probe outcomes. It decides
@@ -28,5 +30,11 @@ func ComputeScore(faultBound float64, passedCount, failedCount int) float64 {
 
 func (test *majorityTest) record(score float64) {
 	test.score = min(max(test.score+score, 0), maxScore)
-	test.hasMajority = test.score >= majorityGainScore || test.hasMajority && test.score > majorityLossScore
+	if !test.hasMajority && test.score >= majorityGainScore {
+		test.score, test.hasMajority = maxScore, true
+	} else if test.hasMajority && test.score <= majorityLossScore {
+		test.hasMajority = false
+	}
 }
+
+func (test *majorityTest) isInDoubt() bool { return test.hasMajority && test.score < doubtScore }

@@ -26,8 +26,12 @@ func TestMajorityVerdictErrorRates(t *testing.T) {
 	} {
 		test, random, majorityCount := majorityTest{}, rand.New(rand.NewPCG(1, 1)), 0
 		for range batchCount {
-			answeredCount := sampleAnsweredCount(random, surveySize, expected.reachableShare)
-			if test.record(ComputeScore(faultBound, answeredCount, surveySize-answeredCount)); test.hasMajority {
+			probeCount := surveySize
+			if test.isInDoubt() {
+				probeCount = doubtSampleSize
+			}
+			answeredCount := sampleAnsweredCount(random, probeCount, expected.reachableShare)
+			if test.record(ComputeScore(faultBound, answeredCount, probeCount-answeredCount)); test.hasMajority {
 				majorityCount++
 			}
 		}

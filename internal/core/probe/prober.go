@@ -22,8 +22,11 @@ const (
 	// timeout applies to each transmission.
 	timeout = 2 * batchInterval
 	// The first surveySize probes of a batch are its survey, which feeds the clock, the
-	// majority test and the callbacks at a constant rate. The others serve only the proof.
+	// majority test and the callbacks at a constant rate. The others serve the proof.
 	surveySize = 4
+	// While a majority is in doubt, the majority test scores doubtSampleSize probes of each batch. Those stay out of the
+	// survey, because liars can prevail in a minority. With its repetitions, such a batch passes a router that limits bursts.
+	doubtSampleSize = 12
 	// startupSurveySize applies for at most startupDuration, until the clock is
 	// synchronized and a majority is found.
 	startupSurveySize = 24
@@ -71,13 +74,14 @@ type batch struct {
 	// repeatedAt is the time of the second transmission, whose nonces are odd.
 	repeatedAt clock.Local
 	unanswered []target
-	survey     tally
+	// scored has the probes of the majority test, which begin with the survey.
+	survey, scored tally
 }
 
 type target struct {
-	nonce      uint64 // even
-	peer       roster.Index
-	isSurveyed bool
+	nonce                uint64 // even
+	peer                 roster.Index
+	isSurveyed, isScored bool
 }
 
 func (open *batch) countAnswer(answered target, hasSameTime bool) {
@@ -86,6 +90,9 @@ func (open *batch) countAnswer(answered target, hasSameTime bool) {
 	}
 	if answered.isSurveyed {
 		open.survey.answeredCount++
+	}
+	if answered.isScored {
+		open.scored.answeredCount++
 	}
 }
 
@@ -178,7 +185,10 @@ func (prober *Prober) sampleBatch(now clock.Local) *batch {
 	if now.Sub(prober.startedAt) < startupDuration && (!prober.HasMajority() || !prober.Clock.IsSynchronized()) {
 		next.survey.size = startupSurveySize
 	}
-	switch next.size = next.survey.size; {
+	if next.scored.size = next.survey.size; prober.majority.isInDoubt() {
+		next.scored.size = max(next.scored.size, doubtSampleSize)
+	}
+	switch next.size = next.scored.size; {
 	case !prober.HasMajority():
 	case prober.isAlwaysProving():
 		next.size = max(next.size, prober.proof.getNextBatchSize())
@@ -189,7 +199,7 @@ func (prober *Prober) sampleBatch(now clock.Local) *batch {
 	for index := range next.size {
 		peer := prober.Roster.Relay(prober.Random.IntN(prober.Roster.RelayCount()))
 		// The sample includes this node, which is on its own side of any partition.
-		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size}); peer == prober.Self {
+		if sampled := (target{prober.Random.Uint64() &^ 1, peer, index < next.survey.size, index < next.scored.size}); peer == prober.Self {
 			next.countAnswer(sampled, true)
 		} else {
 			next.unanswered = append(next.unanswered, sampled)
@@ -239,8 +249,8 @@ func (prober *Prober) closeBatches(now clock.Local) {
 		if len(oldest.unanswered) > 0 && now.Sub(oldest.sentAt) < batchInterval+timeout {
 			return
 		}
-		survey := oldest.survey
-		prober.majority.record(ComputeScore(prober.Roster.Parameters.FaultBound, survey.answeredCount, survey.size-survey.answeredCount))
+		survey, scored := oldest.survey, oldest.scored
+		prober.majority.record(ComputeScore(prober.Roster.Parameters.FaultBound, scored.answeredCount, scored.size-scored.answeredCount))
 		if prober.majority.score == 0 {
 			prober.hasMinoritySamples = true
 		} else if prober.hasMinoritySamples && prober.HasMajority() {

@@ -71,6 +71,23 @@ func TestProberFollowsAPartitionAndItsHeal(t *testing.T) {
 	}
 }
 
+// Each loss is an outage, which defers the node's pending broadcasts.
+func TestNodeAtTheFaultBoundKeepsItsMajorityForHours(t *testing.T) {
+	f := newFixture(t)
+	f.Self = 1
+	f.run(30*time.Second, f.reply)
+	for end := f.now.Add(10 * time.Hour); f.now < end; {
+		f.run(batchInterval, func(to roster.Index, nonce uint64) {
+			if to < 65 {
+				f.reply(to, nonce)
+			}
+		})
+		if !f.HasMajority() {
+			t.Fatalf("the majority is lost %v before the end", end.Sub(f.now))
+		}
+	}
+}
+
 func TestProofExpiresInAnEvenSplitAndTheProbeRateFallsWithTheMajority(t *testing.T) {
 	f := newFixture(t)
 	if f.run(30*time.Second, f.reply); !f.HasRecentProof(f.now) {
@@ -179,8 +196,8 @@ func TestDeskBehindABurstLimitProvesItsTimeAndThenSendsOnlyTheSurvey(t *testing.
 		t.Fatal("the time is not proven 10 s after an outage")
 	}
 	runBatches(8, 50)
-	if probeCount := runBatches(20, 100); probeCount > 21*surveySize || f.IsMajorityUnproven(f.now) {
-		t.Errorf("%d probes in 20 batches, and IsMajorityUnproven is %t; expected only the surveys", probeCount, f.IsMajorityUnproven(f.now))
+	if probeCount := runBatches(20, 100); probeCount > 21*surveySize+doubtSampleSize || f.IsMajorityUnproven(f.now) {
+		t.Errorf("%d probes in 20 batches, and IsMajorityUnproven is %t; expected only the surveys once the doubt has ended", probeCount, f.IsMajorityUnproven(f.now))
 	}
 }
 
