@@ -1,7 +1,8 @@
 package outbox
 
 import (
-	"math/rand/v2"
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"treecast/internal/format/message"
@@ -29,7 +30,8 @@ func (outbox *Outbox) drawShares() shares {
 func (drawn shares) getDelay(draw drawID, spread time.Duration) time.Duration {
 	share := drawn.common
 	if draw != commonDraw {
-		share = rand.New(rand.NewPCG(drawn.seed, uint64(draw))).Float64()
+		digest := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, drawn.seed), uint64(draw)))
+		share = float64(binary.BigEndian.Uint32(digest[:])) / (1 << 32)
 	}
 	return time.Duration(share * float64(spread))
 }
