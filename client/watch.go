@@ -26,12 +26,19 @@ type WatchList struct {
 	Watches []Watch `json:"watches"`
 	// IsCounting: the counts have not reached the end of the log, and the next request continues them.
 	IsCounting bool `json:"is_counting,omitempty"`
+	// RemovalCount grows with each removal of a watch. One that is gone without that was lost with the node's data.
+	RemovalCount uint64 `json:"removal_count,omitempty"`
+}
+
+// GetWatchList makes one request, so its counts may be incomplete.
+func (client *Client) GetWatchList(ctx context.Context) (WatchList, error) {
+	return getJSON[WatchList](ctx, client, "/v1/watches", nil)
 }
 
 // ListWatches returns the watches in the order of their names, once their counts are complete.
 func (client *Client) ListWatches(ctx context.Context) ([]Watch, error) {
 	for {
-		if list, err := getJSON[WatchList](ctx, client, "/v1/watches", nil); err != nil || !list.IsCounting {
+		if list, err := client.GetWatchList(ctx); err != nil || !list.IsCounting {
 			return list.Watches, err
 		}
 	}

@@ -6,9 +6,14 @@
 
 **First fix.** `*` gets `not_found` then, as a name does. A service manager that restarted the command between the first and the last restored watch still made it pass the matches of the later ones.
 
-**Fix.** The node cannot know what it has lost, so the command records the watches' names in `.watches` beside its cursor file every 2 s, as long as the node knows its cursor.
-At an unknown cursor it exits, before it posts the `reset` gap, until the node has all of those names.
+**Second fix.** The command recorded the watches' names, and compared them at an unknown cursor. An independent test then restored a backup that had the cursor, but not the latest watch.
 
-**Test.** `TestAnyWatchNeedsAWatch`, `TestAnyWatchResumesAfterALostLogOnlyWithAllItsWatches`.
+**Fix.** The node counts the removals of watches in `node.key.sessions/watch-removals`. The command keeps that count and the names in `.watches` beside its cursor file, and asks the node for both
+before it advances its cursor, and every 2 s. It exits while a watch is gone without a removal. It compares only names, so a restored earlier query applies.
 
-**Cost.** A stream of `*` ends when the last watch is removed. The node counts the watches' matches while the command runs, as it does for an open inbox.
+**Rejected.** Taking every watch that is gone after a restart for lost. That would stop the feed after an ordinary removal.
+
+**Test.** `TestAnyWatchNeedsAWatch`, `TestAnyWatchAdvancesOnlyWhileNoWatchIsLost`, `TestRemovalCountOutlastsTheDataDirectory`.
+
+**Cost.** A stream of `*` ends when the last watch is removed. Each post takes one more request, and the node counts the watches' matches as it does for an open inbox.
+The disk shows how many watches were removed, and when the last one was.

@@ -10,9 +10,11 @@ if another token had sent the tip, and if the cancellation got no answer. In the
 **Fix.** The node knows the author key of each pending tip, so `DELETE /v1/broadcasts` cancels by the secret, with any token that may send. Both clients repeat that request until it is decided,
 and retract only after `not_found` or `not_cancellable`. The node remembers cancelled tips in memory, so that a repeat gets the same answer.
 
+**Left open by that fix.** An independent test retracted a tip during its slow write, which the outbox refused as possibly sent. The answer is now busy.
+
 **Rejected.** Cancelling within the submission of a retraction: released programs expect the receipt of a broadcast.
 
 **Cost.** One more request for each retraction. If the file records a correction that the desk does not know, the tip is cancelled and the retraction is still sent, because another desk may have published that correction.
 So is the retraction of a cancelled tip whose receipt is gone.
 
-**Test.** `TestRetractCancelsAnUnsentTip`, `TestInboxRetractionCancelsAnUnsentTip`, `TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret`.
+**Test.** `TestRetractCancelsAnUnsentTip`, `TestInboxRetractionCancelsAnUnsentTip`, `TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret`, `TestCancellationOfATipThatIsBeingStoredIsBusy`.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"treecast/internal/host/store"
@@ -40,4 +41,18 @@ func TestWatchReportsNoGapIfRetentionRemovedOnlyCountedMismatches(t *testing.T) 
 	fixture.checkNewCounts(t, false, 1)
 	fixture.removeAllEntries()
 	fixture.checkNewCounts(t, true, 1)
+}
+
+func TestRemovalCountOutlastsTheDataDirectory(t *testing.T) {
+	sessionDirectory := t.TempDir()
+	for _, expected := range []string{`"removal_count":1`, `"removal_count":2`} {
+		fixture := newFixture(t, &fakeBackend{})
+		fixture.handler = NewHandler(testToken, sessionDirectory, &fakeBackend{}, fixture.store)
+		fixture.sendRequest("PUT", "/v1/watches/a?match=port", "")
+		fixture.sendRequest("DELETE", "/v1/watches/a", "")
+		fixture.sendRequest("DELETE", "/v1/watches/a", "")
+		if body := fixture.sendRequest("GET", "/v1/watches", "").Body.String(); !strings.Contains(body, expected) {
+			t.Errorf("the list is %s; expected %s", body, expected)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"treecast/client"
 	"treecast/internal/core/outbox"
@@ -127,6 +128,10 @@ func (handler *handler) serveTipCancellation(writer http.ResponseWriter, request
 	id, err := handler.backend.GetConversationLog().FindCancellationTarget(*secret)
 	if err != nil {
 		return err
+	}
+	// The outbox cancels only a stored tip, and its refusal would make the client publish this one.
+	if receipt, _, _ := handler.backend.Backend.GetReceipt(request.Context(), id); id == (message.ID{}) || receipt.ID == id && receipt.State == outbox.StateStoring {
+		return &outbox.BusyError{Reason: "this node is still storing the tip", RetryAfter: time.Second}
 	}
 	receipt, err := handler.backend.Backend.CancelBroadcast(request.Context(), id)
 	if err == nil {

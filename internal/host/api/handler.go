@@ -66,7 +66,7 @@ func NewHandler(token, sessionDirectory string, backend Backend, log Storage) ht
 
 func newHandler(token, sessionDirectory string, backend Backend, log Storage) *handler {
 	handler := &handler{auth: newAuthenticator(token, sessionDirectory), backend: &namespacedBackend{backend, rand.Text()}, log: log}
-	handler.watches = &watchTable{storage: log}
+	handler.watches = &watchTable{storage: log, removals: loadRemovalCounter(sessionDirectory)}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSend, submissionParameterNames, handler.serveSubmission},
 		{http.MethodDelete, "/v1/broadcasts", accessSend, nil, handler.serveTipCancellation},

@@ -285,6 +285,7 @@ paths:
                 properties:
                   watches: {type: array, items: {$ref: "#/components/schemas/Watch"}}
                   is_counting: {type: boolean, description: Present if the counts are incomplete. The next request continues them.}
+                  removal_count: {type: integer, minimum: 1, description: "Grows with each removal of a watch. One that is gone without that was lost with the data directory."}
         default: {$ref: "#/components/responses/Error"}
   /v1/watches/{name}:
     put:

@@ -62,6 +62,7 @@ func (handler *handler) serveWatchRemoval(writer http.ResponseWriter, request *h
 	return handler.serveWatchChange(writer, func(watches []*parsedWatch) error {
 		watch, err := findWatch(watches, strings.TrimPrefix(request.URL.Path, watchPathPrefix))
 		if err == nil {
+			handler.watches.removals.addRemoval()
 			_, err = handler.log.RemoveWatch(watch.Name)
 		}
 		return err

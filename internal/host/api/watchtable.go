@@ -78,7 +78,8 @@ type watchTable struct {
 	storage Storage
 
 	// mutex serializes changes and counting.
-	mutex sync.Mutex
+	mutex    sync.Mutex
+	removals removalCounter
 	// watches is nil until the first use. Streams read it without waiting for a write.
 	watches atomic.Pointer[[]*parsedWatch]
 }
@@ -165,7 +166,7 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	watches, err := table.reloadLocked()
-	list.IsCounting = len(watches) > 0
+	list.IsCounting, list.RemovalCount = len(watches) > 0, table.removals.count
 	for entryCount := 0; err == nil && list.IsCounting && entryCount < maxCountedEntryCount; entryCount += batchEntryCount {
 		runtime.Gosched() // A node has one processor, and its relay must not wait for a count.
 		list.IsCounting, err = table.countBatch(watches)

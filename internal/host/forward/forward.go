@@ -5,6 +5,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.close()
-	authors, err := openAuthorFile(forwarder.CursorPath+authorFileSuffix, file.getCursor() == "")
+	authors, err := openAuthorFile(forwarder.CursorPath+authorFileSuffix, file.cursor == "")
 	if err != nil {
 		return err
 	}
@@ -53,13 +54,22 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	watches := watchFile{forwarder.CursorPath + watchFileSuffix, forwarder.Node, file}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	defer cancel(nil)
+	// The stream reconnects by itself, so any of its events can be from a node that has just lost watches.
+	checkWatches := func(context.Context) error { return nil }
 	if forwarder.Filter.Watch == client.AnyWatch {
-		var poller sync.WaitGroup
-		defer poller.Wait()
-		pollCtx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		poller.Go(func() { watches.followNames(pollCtx, forwarder.Logger) })
+		watches := openWatchFile(forwarder.CursorPath+watchFileSuffix, forwarder.Node)
+		checkWatches = watches.checkWatches
+		poller.Go(func() { cancel(watches.followWatches(ctx)) })
+	}
+	skipEntries := func(nextCursor string) error {
+		if err := checkWatches(ctx); err != nil {
+			return err
+		}
+		return file.storeCursor(nextCursor)
 	}
 	var completeness logCompleteness
 	var pendingTime time.Time // ReceivedAt of the entry with errTipPending
@@ -68,7 +78,10 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 			if pendingTime = entry.ReceivedAt; completeness.mayTipFollow(entry) {
 				return errTipPending
 			}
-			return file.storeCursor(nextCursor)
+			return skipEntries(nextCursor)
+		}
+		if err := checkWatches(ctx); err != nil {
+			return err
 		}
 		if err := authors.addKey(entry.AuthorKey); err != nil {
 			return err
@@ -84,22 +97,17 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 	}
 	forwarder.Filter.HasAllAmendments = true // The webhook may have a tip by its correction, or by an earlier query.
 	for err == nil {
-		err = forwarder.Node.FollowMatches(ctx, file.getCursor(), forwarder.Filter, func(entry client.Entry) error {
+		err = forwarder.Node.FollowMatches(ctx, file.cursor, forwarder.Filter, func(entry client.Entry) error {
 			return forwardEntry(entry, entry.Cursor)
-		}, file.storeCursor)
+		}, skipEntries)
 		switch {
 		case errors.Is(err, errTipPending): // The next stream matches the amendment again.
 			err = completeness.waitForTips(ctx, forwarder.Node.WaitForStatus, pendingTime)
 		case client.GetErrorCode(err) == client.CodeUnknownCursor:
-			if err = nil; forwarder.Filter.Watch == client.AnyWatch {
-				err = watches.checkNames(ctx)
-			}
-			if err == nil {
-				err = forwardEntry(client.Entry{Cursor: file.getCursor(), Gap: &client.Gap{Kind: GapReset}}, "")
-			}
+			err = forwardEntry(client.Entry{Cursor: file.cursor, Gap: &client.Gap{Kind: GapReset}}, "")
 		}
 	}
-	return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, err)
+	return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, cmp.Or(context.Cause(ctx), err))
 }
 
 // waitForEndCursor waits for a node that has no log yet, because it waits for its key.

@@ -3,12 +3,10 @@ package forward
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"treecast/client"
@@ -22,76 +20,73 @@ const (
 	watchPollInterval = 2 * time.Second
 )
 
-// watchFile has the names of the watches that client.AnyWatch stands for. A node loses its watches with its log,
-// and the stream of the new log would pass the matches of those that are not added again yet.
+// watchRecord is the content of a watchFile.
+type watchRecord struct {
+	Names        []string `json:"names"`
+	RemovalCount uint64   `json:"removal_count"`
+}
+
+// watchFile has the watches that client.AnyWatch stands for. A node can lose them with its data directory,
+// and its stream would then pass the matches of those that are not added again yet.
 type watchFile struct {
 	path string
 	node *client.Client
-	// While the node knows the cursor in cursorFile, it has lost no watch.
-	cursorFile *cursorFile
+
+	mutex    sync.Mutex
+	recorded watchRecord
 }
 
-func (file watchFile) listNodeNames(ctx context.Context) ([]string, error) {
-	watches, err := file.node.ListWatches(ctx)
-	names := []string{}
-	for _, watch := range watches {
-		names = append(names, watch.Name)
-	}
-	return names, err
+// openWatchFile takes a missing or damaged file for an empty one.
+func openWatchFile(path string, node *client.Client) *watchFile {
+	file := &watchFile{path: path, node: node}
+	content, _ := os.ReadFile(path)
+	_ = json.Unmarshal(content, &file.recorded)
+	return file
 }
 
-// readNames returns no name if the file is absent.
-func (file watchFile) readNames() (names []string, err error) {
-	content, err := os.ReadFile(file.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err == nil {
-		err = json.Unmarshal(content, &names)
-	}
-	return names, err
-}
-
-// recordNames keeps the file unchanged if the node does not answer, or has lost its log.
-func (file watchFile) recordNames(ctx context.Context) error {
-	cursor := file.cursorFile.getCursor()
-	names, err := file.listNodeNames(ctx)
-	recorded, _ := file.readNames() // A damaged file is replaced.
-	if err != nil || slices.Equal(names, recorded) {
-		return nil
-	}
-	if _, err := file.node.ReadPage(ctx, cursor, 1); err != nil {
-		return nil
-	}
-	content, _ := json.Marshal(names) // Strings cannot fail.
-	return store.WriteFileAtomically(file.path, append(content, '\n'), 0o600)
-}
-
-// followNames calls recordNames until ctx ends.
-func (file watchFile) followNames(ctx context.Context, logger *slog.Logger) {
-	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, watchPollInterval) {
-		if err := file.recordNames(ctx); err != nil {
-			logger.Warn("the names of the watches cannot be stored", "error", err)
+func (file *watchFile) waitForWatchList(ctx context.Context) (client.WatchList, error) {
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		list, err := file.node.GetWatchList(attemptCtx)
+		if cancel(); err == nil || isRefusal(err) || wait.Sleep(ctx, minRetryDelay) != nil {
+			return list, err
 		}
 	}
 }
 
-// checkNames returns an error unless the node has every recorded watch. It waits for a node that does not answer.
-func (file watchFile) checkNames(ctx context.Context) error {
-	recorded, err := file.readNames()
+// checkWatches returns an error if the node has lost a recorded watch, and otherwise records its watches. It waits for a node that does not answer.
+func (file *watchFile) checkWatches(ctx context.Context) error {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	list, err := file.waitForWatchList(ctx)
 	if err != nil {
-		return fmt.Errorf("the node has lost its log, and perhaps watches; add them again, and then remove the unreadable %s: %w", file.path, err)
+		return err
 	}
-	for len(recorded) > 0 {
-		names, err := file.listNodeNames(ctx)
-		if isRefusal(err) {
-			return err
-		} else if err != nil {
-			if err := wait.Sleep(ctx, minRetryDelay); err != nil {
-				return err
-			}
-		} else if recorded = slices.DeleteFunc(recorded, func(name string) bool { return slices.Contains(names, name) }); len(recorded) > 0 {
-			return fmt.Errorf("the node has lost its log and the watches %q; add them again, or remove %s to continue without their matches", recorded, file.path)
+	current := watchRecord{RemovalCount: list.RemovalCount}
+	for _, watch := range list.Watches {
+		current.Names = append(current.Names, watch.Name)
+	}
+	lost := slices.DeleteFunc(slices.Clone(file.recorded.Names), func(name string) bool { return slices.Contains(current.Names, name) })
+	if len(lost) > 0 && current.RemovalCount < file.recorded.RemovalCount+uint64(len(lost)) {
+		return fmt.Errorf("the node has lost the watches %q; add them again, or remove %s to continue without their matches", lost, file.path)
+	}
+	if slices.Equal(current.Names, file.recorded.Names) && current.RemovalCount == file.recorded.RemovalCount {
+		return nil
+	}
+	content, _ := json.Marshal(current) // No field can fail.
+	if err := store.WriteFileAtomically(file.path, append(content, '\n'), 0o600); err != nil {
+		return fmt.Errorf("write the file of watches: %w", err)
+	}
+	file.recorded = current
+	return nil
+}
+
+// followWatches repeats checkWatches until it fails or ctx ends.
+func (file *watchFile) followWatches(ctx context.Context) (err error) {
+	for err == nil {
+		if err = file.checkWatches(ctx); err == nil {
+			err = wait.Sleep(ctx, watchPollInterval)
 		}
 	}
-	return nil
+	return err
 }

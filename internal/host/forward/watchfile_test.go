@@ -1,48 +1,41 @@
 package forward
 
 import (
-	"io"
+	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"treecast/client"
 )
 
-func TestAnyWatchResumesAfterALostLogOnlyWithAllItsWatches(t *testing.T) {
+func TestAnyWatchAdvancesOnlyWhileNoWatchIsLost(t *testing.T) {
 	forwarder := Forwarder{Filter: client.Filter{Watch: client.AnyWatch}, CursorPath: filepath.Join(t.TempDir(), "cursor")}
-	// runWithNode serves one tip whose cursor and ID are logName, and returns the posted keys.
-	runWithNode := func(logName string, watchNames ...string) []string {
-		return collectKeys(t, forwarder, func(writer http.ResponseWriter, request *http.Request) {
+	for _, step := range []struct {
+		description, logName, watchNames string
+		removalCount, expectedPostCount  int
+	}{
+		{"at the start", "first", "dock port removed", 0, 1},
+		{"after a removal", "first", "dock port", 1, 1},
+		{"after a rollback that keeps the cursor", "first", "dock", 1, 0},
+		{"after the loss of the log", "second", "dock", 1, 0},
+		{"after the loss of the whole host", "second", "dock", 0, 0},
+		{"with all watches", "second", "dock port", 0, 2}, // The reset gap precedes the tip.
+	} {
+		// The node has one tip, whose cursor and ID are logName.
+		keys := collectKeys(t, forwarder, func(writer http.ResponseWriter, request *http.Request) {
 			switch after := request.URL.Query().Get("after"); {
 			case request.URL.Path == "/v1/watches":
-				_, _ = io.WriteString(writer, `{"watches":[{"name":"`+strings.Join(watchNames, `"},{"name":"`)+`"}]}`)
-			case after != "" && after != logName:
+				_, _ = fmt.Fprintf(writer, `{"watches":[{"name":"%s"}],"removal_count":%d}`, strings.ReplaceAll(step.watchNames, " ", `"},{"name":"`), step.removalCount)
+			case after != "" && after != step.logName:
 				http.Error(writer, `{"error":"unknown_cursor"}`, http.StatusGone)
-			case request.URL.Path == "/v1/messages":
-				_, _ = io.WriteString(writer, "{\"messages\":[\n],\"next_cursor\":\"\"}\n")
 			default:
-				for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-					if content, _ := os.ReadFile(forwarder.CursorPath + ".watches"); strings.Count(string(content), `"`) == 2*len(watchNames) {
-						break
-					}
-				}
-				_, _ = io.WriteString(writer, `data: {"cursor":"`+logName+`","id":"`+logName+"\"}\n\ndata: malformed\n")
+				_, _ = fmt.Fprintf(writer, "data: {\"cursor\":%q,\"id\":%[1]q}\n\ndata: malformed\n", step.logName)
 			}
 		})
-	}
-	runWithNode("first", "dock", "port", "removed")
-	runWithNode("first", "dock", "port")
-	for range 2 { // A service manager repeats the start.
-		if keys := runWithNode("second", "dock"); len(keys) > 0 {
-			t.Fatalf("the webhook got %q while a watch was missing", keys)
+		if len(keys) != step.expectedPostCount {
+			t.Fatalf("%s, the webhook got %q; expected %d posts", step.description, keys, step.expectedPostCount)
 		}
-	}
-	if keys := runWithNode("second", "dock", "port"); len(keys) != 2 || !strings.HasPrefix(keys[0], "gap-") || !slices.Contains(keys, "second") {
-		t.Errorf("the webhook got %q; expected the reset gap and the tip", keys)
 	}
 }
