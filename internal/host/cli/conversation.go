@@ -6,10 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/wait"
 )
 
 // TipSecretFlag is part of each command of a tip's author.
@@ -104,7 +104,7 @@ func (command *retractCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	receipt, err := command.repeatCancellation(file.cancelTip)
+	receipt, err := command.repeatCancellation(max(command.Timeout, minStoreTimeout), file.cancelTip)
 	switch code := client.GetErrorCode(err); {
 	case err == nil && file.lastRevision == 0:
 		file.recordRetraction()
@@ -125,7 +125,7 @@ type cancelCommand struct {
 }
 
 func (command *cancelCommand) Run() error {
-	receipt, err := command.repeatCancellation(func(ctx context.Context, nodeClient *client.Client) (client.Receipt, error) {
+	receipt, err := command.repeatCancellation(minStoreTimeout, func(ctx context.Context, nodeClient *client.Client) (client.Receipt, error) {
 		return nodeClient.CancelBroadcast(ctx, command.ID)
 	})
 	if err == nil {
@@ -134,21 +134,34 @@ func (command *cancelCommand) Run() error {
 	return err
 }
 
-// repeatCancellation repeats request until the node has decided it, unless the node is down at the first attempt.
-func (flag *ConfigFlag) repeatCancellation(request func(context.Context, *client.Client) (client.Receipt, error)) (client.Receipt, error) {
+const (
+	// cancellationAttemptTimeout ends a request on a dead connection.
+	cancellationAttemptTimeout = 30 * time.Second
+	// cancellationBusyTimeout covers the search for a tip after a restart of its node.
+	cancellationBusyTimeout = 15 * time.Second
+)
+
+// repeatCancellation repeats request until the node has decided it or timeout has passed, unless the node is down at the first attempt.
+func (flag *ConfigFlag) repeatCancellation(timeout time.Duration, request func(context.Context, *client.Client) (client.Receipt, error)) (client.Receipt, error) {
 	nodeClient, err := flag.newClient()
 	if err != nil {
 		return client.Receipt{}, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), minStoreTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	for isFirst, deadline := true, time.Now().Add(minStoreTimeout/2); ; isFirst = false {
-		receipt, err := request(ctx, nodeClient)
-		isUndecided := err != nil && slices.Contains([]client.ErrorCode{"", client.CodeBusy, client.CodeUnavailable}, client.GetErrorCode(err))
-		if !isUndecided || isFirst && isNodeDown(err) || time.Now().After(deadline) {
+	for isFirst, busyStartTime := true, time.Now(); ; isFirst = false {
+		attemptCtx, cancelAttempt := context.WithTimeout(ctx, cancellationAttemptTimeout)
+		receipt, err := request(attemptCtx, nodeClient)
+		cancelAttempt()
+		code := client.GetErrorCode(err)
+		if err != nil && (code == "" || code == client.CodeUnavailable) && (!isFirst || !isNodeDown(err)) {
+			busyStartTime, err = time.Now(), fmt.Errorf("the node has not decided whether it can cancel the broadcast; repeat the command: %w", err)
+		} else if code != client.CodeBusy || time.Since(busyStartTime) > cancellationBusyTimeout {
 			return receipt, err
 		}
-		time.Sleep(250 * time.Millisecond)
+		if wait.Sleep(ctx, 250*time.Millisecond) != nil {
+			return receipt, err
+		}
 	}
 }
 
