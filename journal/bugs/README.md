@@ -31,6 +31,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`backup` omitted the directory node's key if `key_file` was set](backup-omits-moved-key.md)
 - [After a backward step of hours, a desk never caught up](backward-step-blocks-catch-up.md)
 - [A backward step of a minute gave every node a gap](backward-step-causes-false-gap.md)
+- [One bad sector in the newest file of checkpoints made a desk refuse all tips](bad-checkpoint-sector-stops-desk.md)
 - [One bad page of a key file withheld new tips](bad-key-page-stops-delivery.md)
 - [One bad sector in the outbox cost a desk its pending tips](bad-page-of-outbox-prevents-start.md)
 - [One bad sector in the watermark hid every later loss of the log](bad-watermark-hides-erasures.md)

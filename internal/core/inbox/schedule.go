@@ -16,9 +16,9 @@ type Priority uint8
 
 // The values of Priority, most urgent first.
 const (
-	// PriorityUrgent is that of the newest checkpoints' messages.
+	// PriorityUrgent is that of the newest checkpoints' messages, and of their latest missing predecessors.
 	PriorityUrgent Priority = iota
-	// PriorityBacklog is that of their missing predecessors.
+	// PriorityBacklog is that of their earlier predecessors.
 	PriorityBacklog
 	// PriorityHistory is that of all others, which are fetched oldest first, ahead of the floor.
 	PriorityHistory
@@ -28,7 +28,7 @@ const (
 // Bounds of the slots.
 const (
 	maxUrgentCount = 1 << 16
-	// maxPredecessorCount has room for the predecessors of many channels.
+	// maxPredecessorCount leaves room for new messages beside the predecessors of many channels.
 	maxPredecessorCount = maxUrgentCount / 4 * 3
 	maxHistoryCount     = 2048
 	// maxOpenedCount bounds the positions that one event matches, so that cells are not delayed.
@@ -74,37 +74,16 @@ func (inbox *Inbox) listSlots(priority Priority) []*slot {
 // HasMissing reports whether ListMissing can yield anything.
 func (inbox *Inbox) HasMissing() bool { return len(inbox.slots.byPosition) > len(inbox.slots.held) }
 
-// ListMissing yields the listed messages within span that the node would download now at one priority, in the order in
-// which to request them. PriorityUrgent includes the small traces, before the new messages that await any trace.
-// The caller must not change the inbox meanwhile.
+// ListMissing yields the listed messages of one priority within span that the node would
+// download now, in ascending order of position. The caller must not change the inbox meanwhile.
 func (inbox *Inbox) ListMissing(priority Priority, span chain.Range) iter.Seq[message.Fingerprint] {
 	return func(yield func(message.Fingerprint) bool) {
-		yieldSlots := func(slots []*slot, isIncluded func(*slot) bool) (mayContinue bool) {
-			first, _ := slices.BinarySearchFunc(slots, span.First, compareSlotPosition)
-			for _, s := range slots[first:] {
-				if s.position >= span.End {
-					break
-				}
-				if inbox.needsRequest(s) && isIncluded(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
-					return false
-				}
+		slots := inbox.listSlots(priority)
+		first, _ := slices.BinarySearchFunc(slots, span.First, compareSlotPosition)
+		for _, s := range slots[first:] {
+			if s.position >= span.End || s.priority == priority && inbox.needsRequest(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
+				return
 			}
-			return true
-		}
-		yieldTraces := func(areSmall bool) (mayContinue bool) {
-			return !slices.ContainsFunc(inbox.slots.traces, func(t *trace) bool {
-				return t.estimateRemainingSize() <= maxUrgentTraceSize == areSmall && !yieldSlots(t.slots, func(s *slot) bool { return s.priority == PriorityBacklog })
-			})
-		}
-		switch slots := inbox.listSlots(priority); priority {
-		case PriorityUrgent:
-			if yieldSlots(slots, func(s *slot) bool { return !s.trace.isPending() }) && len(inbox.slots.traces) > 0 && yieldTraces(true) {
-				yieldSlots(slots, func(s *slot) bool { return s.trace.isPending() })
-			}
-		case PriorityBacklog:
-			yieldTraces(false)
-		default:
-			yieldSlots(slots, func(s *slot) bool { return s.priority == priority })
 		}
 	}
 }

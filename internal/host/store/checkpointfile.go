@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"os"
 	"slices"
 
@@ -119,7 +117,11 @@ func (log *diskLog) writeCheckpoints() error {
 	}
 	for _, checkpoint := range batch {
 		for target := findCheckpointFile(checkpoint.Listed.First); chain.Position(target) < checkpoint.Listed.End; target += positionsPerFile {
-			if err := log.appendCheckpoint(target, checkpoint); err != nil {
+			err := log.appendCheckpoint(target, checkpoint)
+			if err != nil && !isDiskFull(err) && log.rewriteCheckpointFile(target, false) == nil {
+				err = log.appendCheckpoint(target, checkpoint)
+			}
+			if err != nil {
 				return fmt.Errorf("write a checkpoint: %w", err)
 			}
 		}
@@ -188,9 +190,30 @@ func (log *diskLog) syncCheckpointFile(target checkpointFile, state syncState) e
 		return err
 	}
 	if state == fileSyncFailed {
-		_, err = io.Copy(io.NewOffsetWriter(opened, 0), io.NewSectionReader(opened, 0, math.MaxInt64))
+		err = log.rewriteCheckpointFile(target, true)
 	}
 	return errors.Join(err, opened.syncData(), opened.Close(), log.files.syncDirectory(log.directory))
+}
+
+// rewriteCheckpointFile overwrites the bad pages with zeros, because the system must read a page before it can write a
+// part of it. Their checkpoints are fetched again. With includesIntact, it writes all other pages again too.
+func (log *diskLog) rewriteCheckpointFile(target checkpointFile, includesIntact bool) error {
+	const maxPageSize = 64 << 10
+	path := log.getPath(target.getName())
+	opened, err := log.files.openFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(opened) // The caller syncs the file.
+	size, err := opened.getSize()
+	for offset, buffer := int64(0), make([]byte, maxPageSize); err == nil && offset < size; offset += maxPageSize {
+		if err = readRange(log.files, path, offset, buffer); isBadPage(err) {
+			_, err = opened.WriteAt(buffer, offset)
+		} else if err == nil && includesIntact {
+			_, err = opened.WriteAt(buffer[:min(maxPageSize, size-offset)], offset)
+		}
+	}
+	return err
 }
 
 // deleteDroppedCheckpoints deletes the files below the floor. After a failure, the next floor deletes the rest.

@@ -2,7 +2,10 @@ package store
 
 import (
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"reflect"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -86,6 +89,65 @@ func TestFailingDiskBoundsTheCheckpointsInMemoryAndHidesNone(t *testing.T) {
 		disk.files.setFault(nil)
 		requireEqual(t, "first position", readCheckpoint(t, disk.Log(), 2000).Listed.First, 2000)
 	})
+}
+
+// badPageFileSystem fails the reads and the partial writes of one page of the checkpoint files, until that is overwritten as a whole.
+type badPageFileSystem struct {
+	fileSystem
+	pageOffset int64
+	isRepaired *atomic.Bool
+}
+
+type badPageFile struct {
+	file
+	files badPageFileSystem
+}
+
+func (files badPageFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
+	opened, err := files.fileSystem.openFile(path, flag, mode)
+	if err != nil || filepath.Ext(path) != checkpointSuffix {
+		return opened, err
+	}
+	return badPageFile{opened, files}, nil
+}
+
+func (files badPageFileSystem) isBad(offset int64, size int) bool {
+	return !files.isRepaired.Load() && offset < files.pageOffset+4096 && offset+int64(size) > files.pageOffset
+}
+
+func (opened badPageFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if opened.files.isBad(offset, len(buffer)) {
+		count, _ := opened.file.ReadAt(buffer[:max(opened.files.pageOffset-offset, 0)], offset)
+		return count, syscall.EIO
+	}
+	return opened.file.ReadAt(buffer, offset)
+}
+
+func (opened badPageFile) WriteAt(data []byte, offset int64) (int, error) {
+	if files := opened.files; offset <= files.pageOffset && offset+int64(len(data)) >= files.pageOffset+4096 {
+		files.isRepaired.Store(true)
+	} else if files.isBad(offset, len(data)) {
+		return 0, syscall.EIO
+	}
+	return opened.file.WriteAt(data, offset)
+}
+
+func TestBadPageOfACheckpointFileStopsNoWrite(t *testing.T) {
+	for _, pageOffset := range []int64{0, positionsPerFile * locatorSize} { // The next locator, and the end of the file.
+		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+			disk.Log().PutCheckpoint(newCheckpoint(1, 0, 1))
+			advanceTime(time.Second)
+			disk.options.files = badPageFileSystem{disk.files, pageOffset, new(atomic.Bool)}
+			disk.reopenStore()
+			disk.Log().PutCheckpoint(newCheckpoint(1, 1, 1))
+			disk.Log().SyncCheckpoints(chain.Range{First: 1, End: 2})
+			advanceTime(time.Minute)
+			requireNoError(t, disk.Err())
+			requireEqual(t, "SyncCheckpoints", disk.Log().SyncCheckpoints(chain.Range{First: 1, End: 2}), true)
+			requireEqual(t, "first position", readCheckpoint(t, disk.Log(), 1).Listed.First, 1)
+			requireEqual(t, "the damaged checkpoint", readCheckpoint(t, disk.Log(), 0), nil)
+		})
+	}
 }
 
 // A damaged file yields the right checkpoint or none, and takes it again.
