@@ -722,7 +722,6 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A new desk got a roster that no relay had](unspread-roster-reaches-new-desk.md)
 - [Relays that started while the directory node was cut off formed a second network](unspread-roster-splits-network.md)
 - [One member that offered a roster and withheld it kept desks busy](unsupplied-roster-stalls-desks.md)
-- [Open: two long fault tests have failed](untraced-long-fault-tests.md)
 - [After the upgrade, an override of the first release blocked every roster](upgrade-blocks-publication.md)
 - [After the upgrade, one stored query disabled all watches](upgrade-disables-all-watches.md)
 - [After an upgrade on a full disk, the outbox did not fit its reserve](upgrade-exceeds-erasure-reserve.md)

@@ -5,14 +5,20 @@
 **Cause.** The test passed only if the desk's first heads listed no tip. Otherwise the last tips of eight large feeds counted as new, and the last 256 predecessors of [each](new-tips-wait-for-catch-up.md) as urgent.
 Those 8 MiB had lower positions than every later tip, so they were requested first, although none could be delivered before the rest of its feed. That rest then took all 4,096 slots of the backlog, in the order of positions.
 
-**Invariant.** A new tip waits only for its own predecessors, and for those of channels that have less left to download.
+**Fix.** All missing tips of a channel have one priority, by their total size: up to 256 KiB, up to 1 MiB, or more. New tips that need no history come first, then the three classes, each in the order of positions.
+The last class follows the offers, so the desk stops downloading successors once 256 wait for it. Its last 512 tips are urgent.
 
-**Fix.** The desk first requests the new tips that lack no history, and then the predecessors channel by channel, smallest first. A smaller channel gets its slots at once, whatever larger ones hold.
-A channel with at most 1 MiB left precedes the offers, and the new tips that still wait for history.
+A desk with 10 Mbit/s that returns to 12 equal feeds at the peak rate is the opposite case: there the longest wait counts. The table has that wait, which was 19 to 22 s before in 12 runs. All runs shared a loaded machine.
 
-**Failed attempt.** At first, only 1 MiB of all channels together preceded the offers. A desk that lacked a few tips in each of 224 channels then spent its link on successors that it could not deliver.
-It held up to 1,300 of them, and `1600KbitWithChannels` failed in 2 of 3 runs.
+| Attempt | Result |
+|---|---|
+| Smallest channel first, and 1 MiB of all channels before the offers | A desk that lacked a few tips in each of 224 channels downloaded successors that it could not deliver. `1600KbitWithChannels` failed in 2 of 3 runs |
+| Smallest channel first, and every small one before the offers | The new tips of finished feeds held up the last feed for 35 s, in one run |
+| Three classes | 21 to 29 s in 6 runs, because 1,536 successors preceded their predecessors |
+| The first MiB of each channel before the offers | 23 to 24 s in 5 runs, and one delivery after 35 s |
+| Three classes, and at most 256 successors | 20, 21 and 44 s. The last 38 tips of one feed waited until the others had caught up |
+| The same, with an urgent end of the backlog | 20 to 23 s in 6 runs. Kept |
 
-**Test.** `TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels`, in which the new tips followed 26 MB before. On real processes, the tip followed its acceptance by 0 to 3 s in three runs.
+**Tests.** `TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels`, in which the new tips followed 26 MB before, and `TestPredecessorsOfSimilarChannelsAreFetchedByPosition`.
 
-**Cost.** None measured. After 2 minutes of `1600KbitWithChannels`, the desk lacked 294 to 528 tips in three runs, against 419 and 513 before.
+**Cost.** A desk that fetches a large channel's history declines offers sooner, and then gets other new tips with their listing.

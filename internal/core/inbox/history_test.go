@@ -140,18 +140,18 @@ func TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels(t *testing.T) {
 	for _, count := range []int{200, 200, 200, 800, 800, 800, 800, 800, 800, 800} {
 		largeSuccessors = append(largeSuccessors, listMissed(count, 4096))
 	}
-	single, smallSuccessor, mediumSuccessor := listMissed(0, 10), listMissed(600, 10), listMissed(100, 4096)
+	single, smallSuccessor, otherSuccessor := listMissed(0, 10), listMissed(600, 10), listMissed(40, 4096)
 	d.list(largeSuccessors...)
 	d.receive(d.signer.Checkpoints...)
 	d.run(time.Second)
-	d.list(single, smallSuccessor, mediumSuccessor)
+	d.list(single, smallSuccessor, otherSuccessor)
 
 	downloadedSize := 0
 	isMissing := func(expected *message.Message) bool {
 		found, _ := d.FindLogged(expected.Fingerprint(), expected.Form())
 		return !found.IsLogged
 	}
-	for slices.ContainsFunc([]*message.Message{single, smallSuccessor, mediumSuccessor}, isMissing) {
+	for slices.ContainsFunc([]*message.Message{single, smallSuccessor, otherSuccessor}, isMissing) {
 		d.tick()
 		missing := append(d.listMissing(inbox.PriorityUrgent), d.listMissing(inbox.PriorityBacklog)...)
 		for _, fingerprint := range missing[:min(len(missing), 16)] {
@@ -161,6 +161,42 @@ func TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels(t *testing.T) {
 	}
 	if downloadedSize > 1<<20 {
 		t.Errorf("the new messages follow %d bytes; expected at most 1 MiB", downloadedSize)
+	}
+}
+
+// One channel at a time would let the new messages of the first ones hold up the last.
+func TestPredecessorsOfSimilarChannelsAreFetchedByPosition(t *testing.T) {
+	d, payload := newDesk(t), strings.Repeat("x", 4096)
+	first, second := d.newChannel(), d.newChannel()
+	var missed []*message.Message
+	var expected []message.Fingerprint
+	for range 300 {
+		missed = append(missed, first.Sign(hour, payload), second.Sign(hour, payload))
+		expected = append(expected, missed[len(missed)-2].Fingerprint(), missed[len(missed)-1].Fingerprint())
+	}
+	d.signer.List(d.now.Network, missed...)
+	d.signer.Replicate()
+	d.list(first.Sign(hour, "new"), second.Sign(hour, "new"))
+	d.receive(d.signer.Checkpoints...)
+	d.run(time.Second)
+	missing := append(d.listMissing(inbox.PriorityUrgent), d.listMissing(inbox.PriorityBacklog)...)
+	if !slices.Equal(slices.DeleteFunc(missing, func(listed message.Fingerprint) bool { return !slices.Contains(expected, listed) }), expected) {
+		t.Error("the 600 predecessors are not requested in the order of their positions")
+	}
+
+	var successors []*message.Message
+	for range 300 {
+		successors = append(successors, first.Sign(hour, "later"))
+	}
+	d.list(successors...)
+	d.add(successors[:256]...)
+	if count := len(d.listMissing(inbox.PriorityUrgent)); count > 0 || !d.DiscardsNewSuccessors() {
+		t.Errorf("%d further successors precede the backlog, and DiscardsNewSuccessors is %t; expected 0 and true", count, d.DiscardsNewSuccessors())
+	}
+
+	d.add(missed[:len(missed)-1]...)
+	if d.tick(); d.listMissing(inbox.PriorityUrgent)[0] != expected[len(expected)-1] {
+		t.Error("the first channel's new messages precede the last predecessor of the second")
 	}
 }
 

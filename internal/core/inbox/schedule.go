@@ -16,9 +16,11 @@ type Priority uint8
 
 // The values of Priority, most urgent first.
 const (
-	// PriorityUrgent is that of the newest checkpoints' messages, and of their latest missing predecessors.
+	// PriorityUrgent is that of the newest checkpoints' messages.
 	PriorityUrgent Priority = iota
-	// PriorityBacklog is that of their earlier predecessors.
+	// These three are those of their missing predecessors (trace.go).
+	prioritySmallTrace
+	priorityMediumTrace
 	PriorityBacklog
 	// PriorityHistory is that of all others, which are fetched oldest first, ahead of the floor.
 	PriorityHistory
@@ -28,8 +30,8 @@ const (
 // Bounds of the slots.
 const (
 	maxUrgentCount = 1 << 16
-	// maxPredecessorCount leaves room for new messages beside the predecessors of many channels.
-	maxPredecessorCount = maxUrgentCount / 4 * 3
+	// maxPredecessorCount applies to prioritySmallTrace and to priorityMediumTrace.
+	maxPredecessorCount = 1 << 15
 	maxHistoryCount     = 2048
 	// maxOpenedCount bounds the positions that one event matches, so that cells are not delayed.
 	maxOpenedCount = 8192
@@ -74,16 +76,27 @@ func (inbox *Inbox) listSlots(priority Priority) []*slot {
 // HasMissing reports whether ListMissing can yield anything.
 func (inbox *Inbox) HasMissing() bool { return len(inbox.slots.byPosition) > len(inbox.slots.held) }
 
-// ListMissing yields the listed messages of one priority within span that the node would
-// download now, in ascending order of position. The caller must not change the inbox meanwhile.
+// ListMissing yields the listed messages of one priority within span that the node would download now, in ascending order
+// of position. PriorityUrgent also has the small and the medium traces and the end of the backlog, before the new messages that follow those.
+// The caller must not change the inbox meanwhile.
 func (inbox *Inbox) ListMissing(priority Priority, span chain.Range) iter.Seq[message.Fingerprint] {
 	return func(yield func(message.Fingerprint) bool) {
-		slots := inbox.listSlots(priority)
-		first, _ := slices.BinarySearchFunc(slots, span.First, compareSlotPosition)
-		for _, s := range slots[first:] {
-			if s.position >= span.End || s.priority == priority && inbox.needsRequest(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
-				return
+		yieldQueue := func(priority Priority, followsTraces bool) (mayContinue bool) {
+			slots := inbox.listSlots(priority)
+			first, _ := slices.BinarySearchFunc(slots, span.First, compareSlotPosition)
+			for _, s := range slots[first:] {
+				if s.position >= span.End {
+					break
+				}
+				if s.priority == priority && s.followsTraces() == followsTraces && inbox.needsRequest(s) && inbox.isSelected(s) && !yield(s.listing.Fingerprint()) {
+					return false
+				}
 			}
+			return true
+		}
+		if yieldQueue(priority, false) && priority == PriorityUrgent && yieldQueue(prioritySmallTrace, false) && yieldQueue(priorityMediumTrace, false) &&
+			(inbox.slots.queues[PriorityBacklog].count > maxUrgentBacklogCount || yieldQueue(PriorityBacklog, false)) {
+			yieldQueue(PriorityUrgent, true)
 		}
 	}
 }

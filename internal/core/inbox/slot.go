@@ -119,7 +119,7 @@ func (inbox *Inbox) openSlot(opened *slot, entry *Entry) {
 		if opened.priority == PriorityUrgent && inbox.needsTrace(predecessor) {
 			opened.trace = &trace{successor: opened, next: predecessor, hasNext: true}
 			table.traces = append(table.traces, opened.trace)
-		} else if earlier := table.byPosition[predecessor]; earlier != nil {
+		} else if earlier := table.byPosition[predecessor]; earlier != nil && opened.priority == PriorityUrgent {
 			opened.trace = earlier.trace
 		}
 	}
@@ -141,7 +141,7 @@ func (inbox *Inbox) canFill(s *slot) bool { return inbox.isMissingWithin(s, maxH
 
 // needsRequest is canFill for a body that has yet to be requested.
 func (inbox *Inbox) needsRequest(s *slot) bool {
-	return inbox.isMissingWithin(s, maxRequestedHeldCount)
+	return inbox.isMissingWithin(s, maxRequestedHeldCount) && (!s.trace.isPending() || !inbox.isAheadOfBacklog())
 }
 
 func (inbox *Inbox) isMissingWithin(s *slot, maxCount int) bool {
@@ -152,7 +152,7 @@ func (inbox *Inbox) isMissingWithin(s *slot, maxCount int) bool {
 // DiscardsNewSuccessors reports whether the node would download the new messages of the channels
 // that it has yet to catch up with in vain. Only their listings tell them from the others.
 func (inbox *Inbox) DiscardsNewSuccessors() bool {
-	return len(inbox.slots.held) >= maxRequestedHeldCount && inbox.IsFetchingHistory() && inbox.Chain.IsFresh(inbox.now.Local)
+	return (len(inbox.slots.held) >= maxRequestedHeldCount || inbox.isAheadOfBacklog()) && inbox.IsFetchingHistory() && inbox.Chain.IsFresh(inbox.now.Local)
 }
 
 func (inbox *Inbox) awaitsPredecessor(s *slot) bool {

@@ -6,10 +6,16 @@ import (
 	"treecast/internal/format/chain"
 )
 
+// A channel's missing messages have one priority, by their total size, so that a new message waits for no channel of a larger class.
+// Within a class they are fetched by position, which keeps the longest wait short.
 const (
-	// A channel's last maxUrgentTraceCount missing messages are urgent. Earlier ones must not delay other channels' new messages.
-	maxUrgentTraceCount = 256
-	maxBacklogCount     = 4096
+	maxSmallTraceSize  = 256 << 10
+	maxMediumTraceSize = 1 << 20
+	maxBacklogCount    = 4096
+	// The last maxUrgentBacklogCount are urgent, or the last channel would wait until all others have caught up.
+	maxUrgentBacklogCount = 512
+	// The backlog follows the offers. From maxHeldAheadCount held bodies on, it takes the place of the successors that await it.
+	maxHeldAheadCount = 256
 )
 
 // trace follows a channel back from a new message to the first one that the node lacks. It keeps only
@@ -21,6 +27,35 @@ type trace struct {
 	// next is the position whose listing continues the trace, if hasNext.
 	next    chain.Position
 	hasNext bool
+	// size is that of all predecessors' bodies, and newest is the last slot that they have got.
+	size   float64
+	newest *slot
+}
+
+// isPending reports whether a predecessor is not done yet. t may be nil.
+func (t *trace) isPending() bool {
+	return t != nil && (t.hasNext || len(t.positions) > 0 || t.newest != nil && t.newest.state != slotClosed)
+}
+
+// followsTraces reports whether s is a new message of a channel that is still catching up.
+func (s *slot) followsTraces() bool {
+	return s.trace.isPending() || s.trace != nil && s.trace.size > maxSmallTraceSize
+}
+
+// selectQueue returns the priority of the predecessors, and the most slots that it may have.
+func (t *trace) selectQueue() (priority Priority, maxCount int) {
+	switch {
+	case t.size <= maxSmallTraceSize:
+		return prioritySmallTrace, maxPredecessorCount
+	case t.size <= maxMediumTraceSize:
+		return priorityMediumTrace, maxPredecessorCount
+	}
+	return PriorityBacklog, maxBacklogCount
+}
+
+// isAheadOfBacklog reports whether further successors would only delay the predecessors that they await.
+func (inbox *Inbox) isAheadOfBacklog() bool {
+	return inbox.slots.queues[PriorityBacklog].count > 0 && len(inbox.slots.held) >= maxHeldAheadCount
 }
 
 // needsTrace reports whether only the history would fetch position.
@@ -47,8 +82,11 @@ func (inbox *Inbox) findPredecessors() {
 		for t.successor.state != slotClosed && stepCount < maxOpenedCount && (t.hasNext && inbox.extendTrace(t) || !t.hasNext && inbox.openOldest(t)) {
 			stepCount++
 		}
+		if t.successor.state == slotClosed {
+			t.positions, t.hasNext = nil, false
+		}
 	}
-	table.traces = slices.DeleteFunc(table.traces, func(t *trace) bool { return t.successor.state == slotClosed || !t.hasNext && len(t.positions) == 0 })
+	table.traces = slices.DeleteFunc(table.traces, func(t *trace) bool { return !t.hasNext && len(t.positions) == 0 })
 }
 
 // extendTrace returns false while the checkpoint of t.next is not at hand.
@@ -61,17 +99,16 @@ func (inbox *Inbox) extendTrace(t *trace) bool {
 		t.hasNext = err != nil || t.next >= inbox.Chain.Head().Floor
 		return !t.hasNext
 	}
-	t.positions = append(t.positions, t.next)
-	t.next, t.hasNext = (&slot{position: t.next, listing: *checkpoint.GetListing(t.next)}).getPredecessor()
+	found := slot{position: t.next, listing: *checkpoint.GetListing(t.next)}
+	t.positions, t.size = append(t.positions, t.next), t.size+found.getBodySize()
+	t.next, t.hasNext = found.getPredecessor()
 	return true
 }
 
 // openOldest gives the oldest position of t a slot, or returns false.
 func (inbox *Inbox) openOldest(t *trace) bool {
-	table, priority, maxCount := &inbox.slots, PriorityUrgent, maxPredecessorCount
-	if len(t.positions) > maxUrgentTraceCount {
-		priority, maxCount = PriorityBacklog, maxBacklogCount
-	}
+	table := &inbox.slots
+	priority, maxCount := t.selectQueue()
 	if len(t.positions) == 0 || table.queues[priority].count >= maxCount {
 		return false
 	}
@@ -89,6 +126,7 @@ func (inbox *Inbox) openOldest(t *trace) bool {
 	}
 	if opened := table.byPosition[position]; opened != nil {
 		opened.openedAt = t.successor.openedAt // A Budget then skips it by the successor's deadline.
+		t.newest = opened
 	}
 	t.positions = t.positions[:len(t.positions)-1]
 	return true
