@@ -13,10 +13,11 @@ and retract only after `not_found` or `not_cancellable`. The node remembers canc
 **Left open by that fix.** An independent test retracted a tip during its slow write, which the outbox refused as possibly sent. The answer is now busy.
 
 **A bug of that fix.** The same test found that `retract` gave up after 15 s without an answer, whatever `--timeout` said. That option now applies.
+It also took the revision of a cancelled retraction for that of a correction, and then published the reason. The file now records only the revisions of corrections, and the command warns if later tips of a channel prevent the cancellation.
 
 **Rejected.** Cancelling within the submission of a retraction: released programs expect the receipt of a broadcast.
 
 **Cost.** One more request for each retraction. If the file records a correction that the desk does not know, the tip is cancelled and the retraction is still sent, because another desk may have published that correction.
 So is the retraction of a cancelled tip whose receipt is gone.
 
-**Test.** `TestRetractCancelsAnUnsentTip`, `TestInboxRetractionCancelsAnUnsentTip`, `TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret`, `TestCancellationOfATipThatIsBeingStoredIsBusy`, `TestRetractWaitsForItsNodeUntilItsTimeout`.
+**Test.** `TestRetractCancelsAnUnsentTip`, `TestInboxRetractionCancelsAnUnsentTip`, `TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret`, `TestCancellationOfATipThatIsBeingStoredIsBusy`, `TestRetractWaitsForItsNodeUntilItsTimeout`, `TestRetractionIsNotRecordedAsACorrection`.

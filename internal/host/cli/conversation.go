@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"treecast/client"
@@ -115,6 +116,8 @@ func (command *retractCommand) Run() error {
 		printRisk("the tip is cancelled; the retraction is still sent, because another desk may have sent a correction")
 	case code != client.CodeNotFound && code != client.CodeNotCancellable:
 		return err // The tip may be cancelled, and a retraction would then publish its reason without it.
+	case strings.HasSuffix(err.Error(), "cancel those first"):
+		printRisk(fmt.Sprintf("the tip has not left this desk, and will be published with its retraction unless you cancel that too: %v", err))
 	}
 	return command.broadcastAsAuthor(file, command.Text, client.Submission{Kind: client.KindRetraction})
 }

@@ -190,10 +190,10 @@ func (file secretFile) recordOutcome(submission client.Submission, receipt clien
 			return
 		}
 		// The node may have stored the broadcast, and another desk must not give its numbers to the next one.
-		if receipt.LinkedCount = file.linkedCount + min(file.linkedCount, 1); kind != client.KindAnswer {
-			receipt.Revision = file.lastRevision + 1
-		}
-		lines = file.keyLine
+		receipt.LinkedCount, receipt.Revision, lines = file.linkedCount+min(file.linkedCount, 1), file.lastRevision+1, file.keyLine
+	}
+	if kind != client.KindCorrection { // No other kind needs a revision, and retract takes one for a correction.
+		receipt.Revision = 0
 	}
 	if receipt.LinkedCount > file.linkedCount || receipt.Revision > file.lastRevision {
 		lines += fmt.Sprintf("linked_count %d\n", receipt.LinkedCount)

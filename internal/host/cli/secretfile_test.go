@@ -203,3 +203,13 @@ func TestTipThatThePreviousReleaseRetractedTakesNoCorrection(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "upgrade-forgets-retraction", violation)
 }
+
+func TestRetractionIsNotRecordedAsACorrection(t *testing.T) {
+	for _, outcome := range []error{nil, client.ErrOutcomeUnknown} {
+		file, createErr := createSecretFile(filepath.Join(t.TempDir(), "secret"), "linked_count 1\n", false)
+		file.recordOutcome(client.Submission{Kind: client.KindRetraction}, client.Receipt{LinkedCount: 2, Revision: 1}, outcome)
+		if file, err := readSecretFile(file.path); createErr != nil || err != nil || file.linkedCount != 2 || file.lastRevision != 0 {
+			t.Errorf("the file has the count %d and the revision %d, with the errors %v and %v; expected 2 and 0", file.linkedCount, file.lastRevision, createErr, err)
+		}
+	}
+}

@@ -178,8 +178,8 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   const isUncounted = counts && !receipt.id && receipt.state !== 'cancelled';
   if (counts && (receipt.linked_count || isUncounted)) {
     const latest = await mergeCounts(secret, isUncounted
-      ? { linkedCount: known.linkedCount && known.linkedCount + 1, lastRevision: known.lastRevision + (query.kind === 'answer' ? 0 : 1) }
-      : { linkedCount: receipt.linked_count, lastRevision: receipt.revision });
+      ? { linkedCount: known.linkedCount && known.linkedCount + 1, lastRevision: known.lastRevision + (query.kind === 'correction' ? 1 : 0) }
+      : { linkedCount: receipt.linked_count, lastRevision: query.kind === 'correction' ? receipt.revision : 0 });
     showCounts(getElement(isInDialog() ? 'author-counts' : 'secrets'), secret, latest);
   }
   if (isInDialog()) dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });
