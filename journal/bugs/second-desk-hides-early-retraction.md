@@ -13,9 +13,11 @@ That covers a catch-up, which fetches the newest entries first, and a tip and an
 
 On real processes, it posted a retraction that was 7 s early and two from a catch-up, and missed those that were 11 to 13 s early.
 
+**A bug of that fix.** All waits shared one timer, so an earlier outage left none for a catch-up. An independent test showed that. Each wait now has its own timeouts.
+
 **Cost.** Any member can delay a feed with a query by 10 s, by sending amendments without a tip. The delays do not add up. During a catch-up, newer tips wait for up to 10 minutes.
 
 **What remains.** The tip arrives after that wait, or only a later correction matches. In the first case the other desk also has the amendment first, unless it is catching up.
 No forwarder can close this with the promised order, only matching posts and a bounded delay: at the amendment, it cannot know whether a match will ever follow.
 
-**Test.** `TestRetractionThatPrecedesItsMatchingTipIsPostedInOrder`, `TestAmendmentsWithoutATipDelayTheFeedOnce`. Expected failure: `TestRetractionIsPostedIfItsTipFollowsACompleteLog`.
+**Test.** `TestRetractionThatPrecedesItsMatchingTipIsPostedInOrder`, `TestAmendmentsWithoutATipDelayTheFeedOnce`, `TestOutageDoesNotUseUpTheWaitForTheCatchUp`. Expected failure: `TestRetractionIsPostedIfItsTipFollowsACompleteLog`.

@@ -28,38 +28,49 @@ var errTipPending = errors.New("the amendment's tip may still arrive")
 type logCompleteness struct {
 	// completeUntil is the latest Entry.ReceivedAt of an amendment that needs no further wait.
 	completeUntil time.Time
-	// catchUpStartTime is the local time of the first of the consecutive statuses with IsCatchingUp, or zero.
-	catchUpStartTime time.Time
 }
 
 func (log *logCompleteness) mayTipFollow(amendment client.Entry) bool {
 	return amendment.TipID == "" && amendment.ReceivedAt.After(log.completeUntil)
 }
 
+// waitReason is why a node's log is incomplete. Each has its own timeout, so that an outage does not use up that of the catch-up after it.
+type waitReason int
+
+const (
+	reasonCatchUp waitReason = iota
+	reasonOffline
+	reasonNoCheckpoints
+)
+
+func getWaitReason(status client.Status) waitReason {
+	switch {
+	case status.Chain.IsFresh || status.IsReady && status.Chain.MissingCount > 0:
+		return reasonCatchUp
+	case status.IsReady:
+		return reasonNoCheckpoints
+	}
+	return reasonOffline
+}
+
 // waitForTips returns once the node has the tips that had spread when it received an amendment at receivedAt, or after a timeout.
-// One wait covers all amendments of that time, so no number of them delays the feed by more.
+// One wait covers all amendments up to its end, so no number of them delays an entry by more.
 func (log *logCompleteness) waitForTips(ctx context.Context, getStatus func(context.Context) (client.Status, error), receivedAt time.Time) error {
+	remaining := map[waitReason]time.Duration{reasonCatchUp: catchUpTimeout, reasonOffline: catchUpTimeout, reasonNoCheckpoints: checkpointTimeout}
 	for startTime := time.Now(); ; {
 		status, err := getStatus(ctx)
 		if isRefusal(err) {
 			return err
 		}
-		if err != nil || !status.IsCatchingUp {
-			log.catchUpStartTime = time.Time{}
-		} else if log.catchUpStartTime.IsZero() {
-			log.catchUpStartTime = time.Now()
-		}
-		timeout := catchUpTimeout
-		if status.IsReady && !status.Chain.IsFresh && status.Chain.MissingCount == 0 {
-			timeout = checkpointTimeout
-		}
-		completeUntil := status.NetworkTime.Add(-tipDelay)
+		completeUntil, reason := status.NetworkTime.Add(-tipDelay), getWaitReason(status)
 		if completeUntil.Before(receivedAt) && time.Since(startTime) >= tipDelay { // The network's time can step back.
 			completeUntil = receivedAt
 		}
-		if err == nil && !completeUntil.Before(receivedAt) && (!status.IsCatchingUp || time.Since(log.catchUpStartTime) >= timeout) {
+		if err == nil && !completeUntil.Before(receivedAt) && (!status.IsCatchingUp || remaining[reason] <= 0) {
 			log.completeUntil = completeUntil
 			return nil
+		} else if err == nil {
+			remaining[reason] -= minRetryDelay
 		}
 		if err := wait.Sleep(ctx, minRetryDelay); err != nil {
 			return err

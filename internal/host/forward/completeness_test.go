@@ -85,9 +85,26 @@ func TestAmendmentsWithoutATipDelayTheFeedOnce(t *testing.T) {
 			}
 			startTime = time.Now()
 			checkNoError(t, completeness.waitForTips(t.Context(), getStatus, startTime))
-			if elapsed := time.Since(startTime); elapsed != tipDelay {
-				t.Errorf("%s: a later amendment waited for %v; expected %v", name, elapsed, tipDelay)
+			if elapsed := time.Since(startTime); elapsed != test.expected {
+				t.Errorf("%s: a later amendment waited for %v; expected %v", name, elapsed, test.expected)
 			}
 		})
 	}
+}
+
+func TestOutageDoesNotUseUpTheWaitForTheCatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage, reconnection, catchUp = catchUpTimeout - time.Minute, 5 * time.Second, 5 * time.Minute
+		startTime := time.Now()
+		checkNoError(t, new(logCompleteness).waitForTips(t.Context(), func(context.Context) (client.Status, error) {
+			elapsed := time.Since(startTime)
+			return client.Status{
+				NetworkTime: time.Now(), IsReady: elapsed >= outage, Chain: client.ChainStatus{IsFresh: elapsed >= outage+reconnection},
+				IsCatchingUp: elapsed < outage+catchUp,
+			}, nil
+		}, startTime))
+		if elapsed := time.Since(startTime); elapsed != outage+catchUp {
+			t.Errorf("the feed waited for %v; expected %v", elapsed, outage+catchUp)
+		}
+	})
 }
