@@ -9,7 +9,8 @@
 **Second fix.** The command recorded the watches' names, and compared them at an unknown cursor. An independent test then restored a backup that had the cursor, but not the latest watch.
 
 **Fix.** The node counts the removals of watches in `node.key.sessions/watch-removals`. The command keeps that count and the names in `.watches` beside its cursor file, and asks the node for both
-before it advances its cursor, and every 2 s. It exits while a watch is gone without a removal. It compares only names, so a restored earlier query applies.
+before it advances its cursor, and every 2 s. It exits while a watch is gone without a removal, or together with the cursor:
+a further test showed that the removal of a mistyped watch had excused a lost one. It compares only names, so a restored earlier query applies.
 
 **Rejected.** Taking every watch that is gone after a restart for lost. That would stop the feed after an ordinary removal.
 

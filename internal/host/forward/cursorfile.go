@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -16,7 +17,8 @@ import (
 
 // cursorFile holds one cursor as a line of text. An absent or empty file means the start of the log.
 type cursorFile struct {
-	path, cursor string
+	path   string
+	cursor atomic.Pointer[string]
 	// isNew: the file did not exist at the start.
 	isNew bool
 	// lock keeps a second process from advancing the cursor past entries that this one's webhook lacks.
@@ -37,15 +39,19 @@ func openCursorFile(path string) (*cursorFile, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(fmt.Errorf("read the cursor file: %w", err), lock.Close())
 	}
+	file := &cursorFile{path: path, isNew: err != nil, lock: lock}
 	// The log shows the empty cursor as "", and users copy it from there.
-	return &cursorFile{path, strings.Trim(strings.TrimSpace(string(content)), `"`), err != nil, lock}, nil
+	file.cursor.Store(new(strings.Trim(strings.TrimSpace(string(content)), `"`)))
+	return file, nil
 }
+
+func (file *cursorFile) getCursor() string { return *file.cursor.Load() }
 
 func (file *cursorFile) storeCursor(cursor string) error {
 	if err := store.WriteFileAtomically(file.path, []byte(cursor+"\n"), 0o600); err != nil {
 		return fmt.Errorf("write the cursor file: %w", err)
 	}
-	file.cursor = cursor
+	file.cursor.Store(&cursor)
 	return nil
 }
 

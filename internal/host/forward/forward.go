@@ -38,7 +38,7 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.close()
-	authors, err := openAuthorFile(forwarder.CursorPath+authorFileSuffix, file.cursor == "")
+	authors, err := openAuthorFile(forwarder.CursorPath+authorFileSuffix, file.getCursor() == "")
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 	// The stream reconnects by itself, so any of its events can be from a node that has just lost watches.
 	checkWatches := func(context.Context) error { return nil }
 	if forwarder.Filter.Watch == client.AnyWatch {
-		watches := openWatchFile(forwarder.CursorPath+watchFileSuffix, forwarder.Node)
+		watches := openWatchFile(forwarder.CursorPath+watchFileSuffix, forwarder.Node, file.getCursor)
 		checkWatches = watches.checkWatches
 		poller.Go(func() { cancel(watches.followWatches(ctx)) })
 	}
@@ -97,14 +97,14 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 	}
 	forwarder.Filter.HasAllAmendments = true // The webhook may have a tip by its correction, or by an earlier query.
 	for err == nil {
-		err = forwarder.Node.FollowMatches(ctx, file.cursor, forwarder.Filter, func(entry client.Entry) error {
+		err = forwarder.Node.FollowMatches(ctx, file.getCursor(), forwarder.Filter, func(entry client.Entry) error {
 			return forwardEntry(entry, entry.Cursor)
 		}, skipEntries)
 		switch {
 		case errors.Is(err, errTipPending): // The next stream matches the amendment again.
 			err = completeness.waitForTips(ctx, forwarder.Node.WaitForStatus, pendingTime)
 		case client.GetErrorCode(err) == client.CodeUnknownCursor:
-			err = forwardEntry(client.Entry{Cursor: file.cursor, Gap: &client.Gap{Kind: GapReset}}, "")
+			err = forwardEntry(client.Entry{Cursor: file.getCursor(), Gap: &client.Gap{Kind: GapReset}}, "")
 		}
 	}
 	return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, cmp.Or(context.Cause(ctx), err))

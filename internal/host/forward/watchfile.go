@@ -29,27 +29,29 @@ type watchRecord struct {
 // watchFile has the watches that client.AnyWatch stands for. A node can lose them with its data directory,
 // and its stream would then pass the matches of those that are not added again yet.
 type watchFile struct {
-	path string
-	node *client.Client
+	path      string
+	node      *client.Client
+	getCursor func() string
 
 	mutex    sync.Mutex
 	recorded watchRecord
 }
 
 // openWatchFile takes a missing or damaged file for an empty one.
-func openWatchFile(path string, node *client.Client) *watchFile {
-	file := &watchFile{path: path, node: node}
+func openWatchFile(path string, node *client.Client, getCursor func() string) *watchFile {
+	file := &watchFile{path: path, node: node, getCursor: getCursor}
 	content, _ := os.ReadFile(path)
 	_ = json.Unmarshal(content, &file.recorded)
 	return file
 }
 
-func (file *watchFile) waitForWatchList(ctx context.Context) (client.WatchList, error) {
+// repeatUntilAnswered returns the first result of request that is the node's decision, or the last one when ctx ends.
+func repeatUntilAnswered[Result any](ctx context.Context, request func(context.Context) (Result, error)) (Result, error) {
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		list, err := file.node.GetWatchList(attemptCtx)
+		result, err := request(attemptCtx)
 		if cancel(); err == nil || isRefusal(err) || wait.Sleep(ctx, minRetryDelay) != nil {
-			return list, err
+			return result, err
 		}
 	}
 }
@@ -58,7 +60,7 @@ func (file *watchFile) waitForWatchList(ctx context.Context) (client.WatchList, 
 func (file *watchFile) checkWatches(ctx context.Context) error {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	list, err := file.waitForWatchList(ctx)
+	list, err := repeatUntilAnswered(ctx, file.node.GetWatchList)
 	if err != nil {
 		return err
 	}
@@ -67,7 +69,14 @@ func (file *watchFile) checkWatches(ctx context.Context) error {
 		current.Names = append(current.Names, watch.Name)
 	}
 	lost := slices.DeleteFunc(slices.Clone(file.recorded.Names), func(name string) bool { return slices.Contains(current.Names, name) })
-	if len(lost) > 0 && current.RemovalCount < file.recorded.RemovalCount+uint64(len(lost)) {
+	isRemoved := current.RemovalCount >= file.recorded.RemovalCount+uint64(len(lost))
+	if len(lost) > 0 && isRemoved { // After the loss of the log, the removals can be those of other watches.
+		_, err := repeatUntilAnswered(ctx, func(ctx context.Context) (client.Page, error) { return file.node.ReadPage(ctx, file.getCursor(), 1) })
+		if isRemoved = err == nil; !isRemoved && client.GetErrorCode(err) != client.CodeUnknownCursor {
+			return err
+		}
+	}
+	if len(lost) > 0 && !isRemoved {
 		return fmt.Errorf("the node has lost the watches %q; add them again, or remove %s to continue without their matches", lost, file.path)
 	}
 	if slices.Equal(current.Names, file.recorded.Names) && current.RemovalCount == file.recorded.RemovalCount {

@@ -20,6 +20,7 @@ func TestAnyWatchAdvancesOnlyWhileNoWatchIsLost(t *testing.T) {
 		{"after a removal", "first", "dock port", 1, 1},
 		{"after a rollback that keeps the cursor", "first", "dock", 1, 0},
 		{"after the loss of the log", "second", "dock", 1, 0},
+		{"after the removal of a mistyped watch", "second", "dock", 2, 0},
 		{"after the loss of the whole host", "second", "dock", 0, 0},
 		{"with all watches", "second", "dock port", 0, 2}, // The reset gap precedes the tip.
 	} {
@@ -30,6 +31,8 @@ func TestAnyWatchAdvancesOnlyWhileNoWatchIsLost(t *testing.T) {
 				_, _ = fmt.Fprintf(writer, `{"watches":[{"name":"%s"}],"removal_count":%d}`, strings.ReplaceAll(step.watchNames, " ", `"},{"name":"`), step.removalCount)
 			case after != "" && after != step.logName:
 				http.Error(writer, `{"error":"unknown_cursor"}`, http.StatusGone)
+			case request.URL.Path == "/v1/messages":
+				_, _ = fmt.Fprint(writer, "{\"messages\":[\n],\"next_cursor\":\"\"}\n")
 			default:
 				_, _ = fmt.Fprintf(writer, "data: {\"cursor\":%q,\"id\":%[1]q}\n\ndata: malformed\n", step.logName)
 			}
