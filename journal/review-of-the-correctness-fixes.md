@@ -78,6 +78,9 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 | An upgraded channel whose predecessor was not imported fails only after the directories' verdicts | It follows the product. The test still requires the failure and the channel's end, and now a busy answer before them |
 | Three tests of `plan` ask for a higher p99 | They follow [the corrected model](bugs/plan-omits-window-of-single-tips.md). Those limits are inputs, and the expected recommendations are the same |
 | The test of inode numbers waits between writes; the test of the nonce fails its temporary file too | As strict. The variance has the same limit, and a new test covers a burst |
+| The test of a desk behind a burst limit permits 12 more probes | Weaker by one batch of the product's new size in doubt. A lasting doubt would still fail it |
+| `TestMajorityVerdictErrorRates` uses that size too | As strict: its limits are the same |
+| A later amendment without a tip delays `forward` for the full timeout | As strict: the times are still exact. It follows the product, in which each such amendment can now cost that timeout |
 | Three known issues became limits in the README | No test changed. The first, a tip that a fork loses without a gap, is still a loss; it needs more faulty directories than a quorum tolerates |
 
 ## Leads and old bugs that were checked
