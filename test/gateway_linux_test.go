@@ -119,7 +119,9 @@ func (space *namespace) serveHTTP(address string, handler http.HandlerFunc) {
 func (router *router) startNATPMP() {
 	router.serveDatagrams(routerIP+":5351", func(request []byte) [][]byte {
 		destination := ""
-		if lifetime := binary.BigEndian.Uint32(request[8:]); lifetime != 0 {
+		if lifetime := binary.BigEndian.Uint32(request[8:]); lifetime > 120 {
+			router.t.Errorf("the lease lasts %d s; expected at most 120, because it holds the port after a change of the host's address", lifetime)
+		} else if lifetime != 0 {
 			destination = fmt.Sprintf("%s:%d", privateIP, binary.BigEndian.Uint16(request[4:]))
 		}
 		router.setForwarding(binary.BigEndian.Uint16(request[6:]), destination, map[byte]string{1: "udp", 2: "tcp"}[request[1]])

@@ -22,6 +22,8 @@ const (
 	renewalInterval = 30 * time.Second
 	// leaseDuration bounds how long the port stays open after a crash.
 	leaseDuration = time.Hour
+	// natPMPLeaseDuration also bounds the outage after a change of this host's address, because NAT-PMP cannot remove the previous address's mapping.
+	natPMPLeaseDuration = 4 * renewalInterval
 	// requestTimeout covers three transmissions of a NAT-PMP request, and the second for which SSDP may delay an answer.
 	requestTimeout = 1500 * time.Millisecond
 )
