@@ -105,14 +105,14 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 	if len(survey.listAnswering(sample)) > 0 {
 		sample = slices.DeleteFunc(sample, func(relay roster.Index) bool { return appointment.IsRevoked[relay] && survey.errors[relay] != nil })
 	}
-	if err := survey.checkMajority(sample); err != nil {
+	if err := survey.awaitMajority(ctx, sample); err != nil {
 		return nil, err
 	}
 	directories, err := appointment.collectKeys(ctx, survey, cmp.Or(survey.Epoch, recorded))
 	if err != nil {
 		return nil, err
 	}
-	for attemptCount, deadline := 0, time.Now().Add(restartTimeout); ; attemptCount++ {
+	for attemptCount, deadline := 0, time.Now().Add(restartTimeout); ; {
 		// The chain may have advanced during the timeouts above, and the epoch voids all after its base.
 		if err := appointment.collectCompleteReports(ctx, survey, sample, recorded, deadline); err != nil {
 			return nil, err
@@ -123,7 +123,9 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 		// The slowest relay has delayed the survey, and under load any head would be outdated before the epoch has spread.
 		survey.callRelays(ctx, survey.listAnswering(ListMembers(survey.Epoch)), Request{PausesChain: true})
 		epoch, err := appointment.signEpoch(ctx, survey, recorded, directories, isHandover)
-		if err == nil {
+		if err == nil && survey.checkMajority(sample) != nil && time.Now().Before(deadline) {
+			continue // That epoch is neither recorded nor sent.
+		} else if err == nil {
 			err = errors.Join(survey.checkMajority(sample), context.Cause(ctx))
 		}
 		if err == nil {
@@ -138,7 +140,7 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 		if !isHandover || survey.Epoch.ID() >= epoch.ID() {
 			return epoch, survey.waitUntilSigning(ctx, relays, epoch)
 		}
-		recorded = epoch
+		recorded, attemptCount = epoch, attemptCount+1
 	}
 }
 
@@ -156,6 +158,12 @@ func (survey *Survey) findHandoverDirectory() (member roster.Index, exists bool)
 // CanHandOver reports whether the directory of present, which has declared nothing replicated from replicatedEnd on, may adopt the handover next.
 func CanHandOver(present, next *chain.Epoch, replicatedEnd chain.Position) bool {
 	return next.Number() > 1 && next.Terms[next.Number()-2].ID == present.ID() && replicatedEnd <= next.Base.Listed.End
+}
+
+// awaitMajority is checkMajority, but gives busy relays more time.
+func (survey *Survey) awaitMajority(ctx context.Context, sample []roster.Index) error {
+	survey.repeatTimedOutCalls(ctx, sample, Request{}, func() bool { return survey.checkMajority(sample) == nil })
+	return survey.checkMajority(sample)
 }
 
 func (survey *Survey) checkMajority(sample []roster.Index) error {
@@ -200,14 +208,19 @@ func (appointment Appointment) collectKeys(ctx context.Context, survey *Survey, 
 		return nil, err
 	}
 	survey.callRelays(ctx, members, Request{NeedsKey: true})
+	hasQuorum := func() bool { return 2*len(survey.listAnswering(members)) > len(members) }
+	survey.repeatTimedOutCalls(ctx, members, Request{NeedsKey: true}, func() bool {
+		return hasQuorum() && !slices.ContainsFunc(members, func(member roster.Index) bool {
+			return survey.errors[member] != nil && !slices.Contains(ListMembers(survey.Epoch), member)
+		})
+	})
 	var term chain.Term
-	hasQuorum := 2*len(survey.listAnswering(members)) > len(members)
 	for _, member := range members {
 		directory := chain.Directory{Member: member, Key: survey.reports[member].Key}
 		if err := survey.errors[member]; err != nil {
 			index := slices.Index(ListMembers(survey.Epoch), member)
 			isReplaced := slices.ContainsFunc(appointment.Earlier, func(earlier *roster.Roster) bool { return survey.caller.hasChanged(member, earlier) })
-			if index < 0 || !hasQuorum || isReplaced {
+			if index < 0 || !hasQuorum() || isReplaced {
 				return nil, fmt.Errorf("cannot get the directory key of %s: %w", appointment.DescribeMember(member), err)
 			}
 			if directory = survey.Epoch.GetTerm().Directories[index]; appointment.ReportKeptKey != nil {

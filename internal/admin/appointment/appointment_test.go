@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,8 @@ type fakeNetwork struct {
 	t          *testing.T
 	record     Record
 	transports []*transport.Transport
+	// missesCall, if not nil, selects the calls that time out.
+	missesCall atomic.Pointer[func(roster.Index, Request) bool]
 
 	mutex  sync.Mutex
 	relays [relayCount]fakeRelay
@@ -84,7 +87,13 @@ func startFakeNetwork(t *testing.T) *fakeNetwork {
 		listener, err := transport.Listen(t.Context(), transport.Config{Roster: network.Roster, Self: member, Keys: keys.NewMemberPrivate([keys.Size]byte{byte(member)})})
 		checkNoError(t, err)
 		listener.SetOperatorHandler(func(session *tls.Conn) {
-			AnswerCall(session, network.Roster, func(request Request) (Report, error) { return network.answerRequest(member, request) })
+			AnswerCall(session, network.Roster, func(request Request) (Report, error) {
+				if missesCall := network.missesCall.Load(); missesCall != nil && (*missesCall)(member, request) {
+					_, _ = session.Read(make([]byte, 1)) // It returns at the call's timeout.
+					time.Sleep(time.Second)
+				}
+				return network.answerRequest(member, request)
+			})
 		})
 		listener.Start()
 		t.Cleanup(listener.Close)

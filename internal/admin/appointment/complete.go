@@ -21,8 +21,8 @@ func (appointment Appointment) collectCompleteReports(ctx context.Context, surve
 	var undecided []roster.Index
 	for {
 		survey.callRelays(ctx, append(survey.listAllAnswering(), undecided...), Request{})
-		if err := cmp.Or(context.Cause(ctx), survey.checkMajority(sample)); err != nil {
-			return err
+		if err := survey.awaitMajority(ctx, sample); err != nil || ctx.Err() != nil {
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		// Only a relay that may have a later head is undecided about the position after the head.
 		position := survey.Head.Listed.End

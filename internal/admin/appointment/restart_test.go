@@ -2,10 +2,12 @@ package appointment
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/format/roster"
 )
 
 // The only directory is lost. All relays have just started, and member 1 reads its disk during its first reports.
@@ -123,5 +125,27 @@ func TestRepeatedAppointmentAwaitsTheEarlierHolderOfTheIndex(t *testing.T) {
 	epoch, err := network.publishEpoch(1, 2, 3, 4)
 	if checkNoError(t, err); epoch.IndexSource != chain.IndexInherited {
 		t.Errorf("the index source is %d; expected the inherited index", epoch.IndexSource)
+	}
+}
+
+func TestAppointmentOutlastsACallThatBusyRelaysMiss(t *testing.T) {
+	for name, isMissed := range map[string]func(callCount int32, request Request) bool{
+		"the survey": func(callCount int32, _ Request) bool { return callCount == 1 },
+		"the keys":   func(callCount int32, request Request) bool { return request.NeedsKey && callCount == 2 },
+		"the head": func(callCount int32, request Request) bool {
+			return !request.NeedsKey && (callCount == 2 || callCount == 3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startFakeNetwork(t)
+			network.setChains(3, "aaa", "aaa")
+			var callCounts [relayCount]atomic.Int32
+			network.missesCall.Store(new(func(member roster.Index, request Request) bool { return isMissed(callCounts[member].Add(1), request) }))
+			epoch, err := network.publishEpoch(1, 2, 3, 4)
+			if checkNoError(t, err); epoch.Base.Height != 3 {
+				t.Errorf("the epoch's base has height %d; expected 3", epoch.Base.Height)
+			}
+		})
 	}
 }

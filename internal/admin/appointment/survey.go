@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/wait"
 )
 
 // State says whether a directory counts toward the quorum.
@@ -118,6 +123,23 @@ func (survey *Survey) callRelays(ctx context.Context, relays []roster.Index, req
 	if survey.findEpoch(); survey.Epoch != nil {
 		survey.findHead()
 	}
+}
+
+// repeatTimedOutCalls repeats request to those of relays whose call has timed out, until isSufficient holds or restartTimeout
+// has passed. One call's timeout is short, so that a silent relay delays no step, and a busy relay can miss it.
+func (survey *Survey) repeatTimedOutCalls(ctx context.Context, relays []roster.Index, request Request, isSufficient func() bool) {
+	for deadline := time.Now().Add(restartTimeout); !isSufficient() && time.Now().Before(deadline); {
+		timedOut := slices.DeleteFunc(slices.Clone(relays), func(relay roster.Index) bool { return !mayBeTimeout(survey.errors[relay]) })
+		if len(timedOut) == 0 || wait.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+		survey.callRelays(ctx, timedOut, request)
+	}
+}
+
+// mayBeTimeout also covers the relay's own timeout, at which it closes the connection.
+func mayBeTimeout(err error) bool {
+	return os.IsTimeout(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // findEpoch takes the highest epoch, as every node does.
