@@ -6,6 +6,6 @@
 
 **Cause.** The merge guessed from the keys at the desk's index, and from a flag that never cleared.
 
-**Fix.** The roster [identifies the revoked desk itself](fork-admits-revoked-invitation.md). A desk whose invitations an earlier release has discarded is identified by its key at that time.
+**Fix.** The roster [identifies the revoked desk itself](fork-admits-revoked-invitation.md).
 
 **Test.** `TestMergeRevokesADeskWhateverItsKeys`.

@@ -1,12 +1,12 @@
 # Open: after merges among three copies, a revoked desk can keep a key
 
-**Found by** `TestForksUndoNoRevocation` with three copies of the registry, in 4 of 700 seeds. With two copies, 1,000 seeds pass. It has not been shown on real processes.
+**Found by** `TestForksUndoNoRevocation` with three copies of the registry, in 1 of 700 seeds. It has not been shown on real processes.
 
-**Symptom.** Three copies of the operator's state invite and admit desks at the same time, and merge each other's rosters. A desk is revoked by name at one, and stays a member with a key that another gave it.
+**Symptom.** Two copies of the operator's state have both skipped serials after a restoration, and give one index to different desks. One adopts the other's roster, and takes the other desk's key for a new key of its own desk.
+A later `revoke` of the other desk then misses that key.
 
-**Cause.** A roster has no names. A copy recognizes a revoked desk by its first invitation, which differs if two copies have invited the desk separately.
-Two copies with nearly the same serial can also take another desk at one index for a new key of their own desk.
+**Cause.** A roster has no names, and only a gap of serials shows that an index may have been assigned twice.
 
-**Attempts.** [The fixes of the merges](merges-restore-retired-keys.md) lowered the failures from 23 of 100 seeds. A hash of the name would cover separate invitations, but would let every member test which desks were revoked.
+**Attempts.** [The fixes of the merges](merges-restore-retired-keys.md) lowered the failures from 23 of 100 seeds. Treating every unknown key as another desk's would make each ordinary recovery ask again for the names of the desks with new keys.
 
 **Test.** `TestThreeCopiesUndoNoRevocation` is expected to fail.

@@ -46,8 +46,6 @@ type Desk struct {
 	IsRedeemed       bool      `json:"redeemed,omitempty"`
 	// InvitationRevision is the revision of the registry that issued the first of these invitations.
 	InvitationRevision uint64 `json:"invitation_revision,omitempty"`
-	// FirstDigest keeps the result of getCancellationSecret from the first cancelInvitations on.
-	FirstDigest []byte `json:"first_digest,omitempty"`
 	// IsUnprinted: no import has confirmed that its output had one of these invitations.
 	IsUnprinted bool `json:"unprinted,omitempty"`
 	// IsInvitationUnconfirmed: a state that a snapshot has replaced may have cancelled these invitations and Joined.
@@ -78,7 +76,7 @@ type Desk struct {
 	IsRecovered bool `json:"recovered,omitempty"`
 	// WasRevoked: Revoke has named the desk, which may have returned since.
 	WasRevoked bool `json:"was_revoked,omitempty"`
-	// IsCancellationLogged: a release that records each revoked desk in Network.Revocations has revoked this one.
+	// IsCancellationLogged: the last Revoke of the desk has given it an ID in Network.Revocations.
 	IsCancellationLogged bool `json:"cancellation_logged,omitempty"`
 	// IsFromFork: the desk joined only at another copy of the registry, and may be one that this copy has revoked.
 	IsFromFork bool `json:"from_fork,omitempty"`
@@ -158,7 +156,6 @@ func (desk *Desk) hasInvitation(digest []byte) bool {
 
 // cancelInvitations also cancels a join whose node has not run.
 func (desk *Desk) cancelInvitations() {
-	desk.FirstDigest = desk.getCancellationSecret()
 	desk.InvitationDigest, desk.EarlierDigests, desk.Joined = nil, nil, nil
 	desk.IsInvitationUnconfirmed = false
 }

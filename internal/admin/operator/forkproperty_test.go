@@ -70,7 +70,7 @@ func TestForksUndoNoRevocation(t *testing.T) {
 }
 
 func TestThreeCopiesUndoNoRevocation(t *testing.T) {
-	knownbug.ExpectFailure(t, "three-copies-keep-second-key", runForkModel(t, 502, 3))
+	knownbug.ExpectFailure(t, "three-copies-keep-second-key", runForkModel(t, 79, 3))
 }
 
 // runForkModel returns the first undone revocation.

@@ -95,11 +95,12 @@ func (operator *Operator) Identify(index roster.Index, name string) (named *Desk
 func (registry *registry) mergeDesks(named, recovered *Desk) (*Desk, error) {
 	merged := new(*recovered)
 	merged.Name, merged.Email, merged.Domain, merged.IsUnconfirmed = named.Name, named.Email, named.Domain, recovered.IsFromFork && recovered.IsUnconfirmed && !named.IsRevoked
-	if merged.WasRevoked, merged.IsContested = merged.WasRevoked || named.WasRevoked, merged.IsContested || named.WasRevoked; named.getCancellationSecret() != nil {
-		merged.FirstDigest = named.getCancellationSecret()
-	}
+	merged.WasRevoked, merged.IsContested = merged.WasRevoked || named.WasRevoked, merged.IsContested || named.WasRevoked
 	Invitee{IsRelayBarred: named.IsRelayBarred}.applyTo(merged)
 	registry.recordCancellation(named.IsNewlyRevoked || named.canBeAdmitted(time.Now()))
+	if recovered.IsFromFork && recovered.IsUnconfirmed && named.IsRevoked {
+		registry.recordRevocation(&Desk{Name: named.Name}) // The other copy may have admitted it after the earlier one.
+	}
 	if named.IsNewlyRevoked {
 		merged.IsRevoked, merged.IsNewlyRevoked = true, true
 		merged.cancelInvitations()

@@ -24,6 +24,8 @@ var ErrNothingToRecover = errors.New("there is nothing to recover: the directory
 type Recovery struct {
 	// Serial is 0 if the network has no roster that the registry lacked.
 	Serial uint64
+	// LastSerial is the highest that was used before the recovery's roster, if that exceeds Serial.
+	LastSerial uint64
 	// IsAdopted: the registry now has the roster's members. Otherwise it keeps its own,
 	// and the roster's added members are revoked.
 	IsAdopted bool
@@ -212,7 +214,7 @@ func (registry *registry) mergeSkippedRoster(skipped *roster.Roster, isUndo bool
 		return Recovery{}, err
 	}
 	recovery, err := registry.mergeMembers(skipped, !isUndo && registry.Readmission.IsAdopted)
-	recovery.IsDirectoryShutOut, registry.IsRestored = true, false
+	recovery.IsDirectoryShutOut, recovery.LastSerial, registry.IsRestored = true, registry.Serial, false
 	readmission := &registry.Readmission
 	// skipped is from a connected member, so it includes the operator's own changes. Any later roster is the thief's.
 	if recovery.ReplacesLaterRosters = !readmission.IsAdopted; recovery.ReplacesLaterRosters {

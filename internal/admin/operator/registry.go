@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -69,6 +70,8 @@ type Network struct {
 	Listing Listing `json:"listing,omitzero"`
 	// Revocations are those that the desks include.
 	Revocations roster.RevocationLog `json:"revocations,omitzero"`
+	// NameKey hides the names in Revocations. It follows from the signing key at the first read, so that copies of an earlier release agree.
+	NameKey [sha256.Size]byte `json:"name_key,omitzero"`
 	// PendingCancellations are the arguments of the next roster's calls to roster.RevocationLog.AddCancellation.
 	PendingCancellations [][]byte `json:"pending_cancellations,omitempty"`
 	// IsAlone: the operator has confirmed that no majority of the relays runs. The service clears it,
@@ -218,6 +221,9 @@ func (registry *registry) readNetwork() error {
 		return err
 	}
 	registry.Revocations.IsPresent = true // An earlier release has stored none.
+	if registry.NameKey == [sha256.Size]byte{} {
+		registry.NameKey = sha256.Sum256(append([]byte("treecast name key"), registry.SigningSeed[:]...))
+	}
 	if registry.Version != registryVersion {
 		return fmt.Errorf("%s has format version %d; this build reads version %d",
 			registryFileName, registry.Version, registryVersion)

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,8 +23,8 @@ func (network *Network) recordRevocation(desk *Desk) {
 	// An invitation that a restoration has cancelled here may be open at another copy.
 	isEffective := !desk.IsRevoked || desk.IsUnconfirmed || !desk.InvitationExpiry.IsZero()
 	network.recordCancellation(isEffective)
-	if secret := desk.getCancellationSecret(); isEffective && secret != nil {
-		network.PendingCancellations, desk.IsCancellationLogged = append(network.PendingCancellations, secret), true
+	if desk.IsCancellationLogged = isEffective; isEffective {
+		network.PendingCancellations = append(network.PendingCancellations, network.getCancellationSecret(desk))
 	}
 	desk.InvitationExpiry = time.Time{}
 }
@@ -34,18 +36,14 @@ func (network *Network) recordReplacement(desk *Desk) {
 	}
 }
 
-// getCancellationSecret returns a value that all copies of the desk's record share, or nil. It
-// is not the name, which members could guess from the ID.
-func (desk *Desk) getCancellationSecret() []byte {
-	switch digests := desk.listInvitationDigests(); {
-	case desk.FirstDigest != nil:
-		return desk.FirstDigest
-	case len(digests) > 0:
-		return digests[0]
-	case desk.Entry != nil:
+// getCancellationSecret returns a value that identifies desk in all copies of the registry, and from which no member can guess its name.
+func (network *Network) getCancellationSecret(desk *Desk) []byte {
+	if desk.Entry != nil && isPlaceholder(desk.Name) {
 		return slices.Clone(desk.Entry.Keys.Identity[:])
 	}
-	return nil
+	digest := hmac.New(sha256.New, network.NameKey[:])
+	digest.Write([]byte(foldName(desk.Name)))
+	return digest.Sum(nil)
 }
 
 // recordRevocations adds the changes since newest, which may be nil, to the log. It continues ownBranch only if that
@@ -137,6 +135,7 @@ func (operator *Operator) recoverFromFork(forked, newest *roster.Roster, isUndo 
 		// The relays and the directories may all be those of forked, which refuse this registry's rosters.
 		registry.Readmission = Readmission{Serial: registry.Serial, IsAdopted: recovery.IsFork}
 		registry.Listing.markRecovered()
+		recovery.LastSerial = registry.Serial
 		listedKey := forked.Member(directoryIndex).Keys.Identity
 		recovery.IsDirectoryShutOut = listedKey != newest.Member(directoryIndex).Keys.Identity
 		if claimant, err := registry.findClaimant(listedKey[:]); err != nil || claimant != nil {
@@ -221,21 +220,24 @@ func (recovery *Recovery) contestDesk(desk *Desk) {
 // them with other keys or none. It takes all desks, and precedes the merge of the logs.
 func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk, recovery *Recovery) (err error) {
 	unknown, isComplete := registry.Revocations.ListUnknown(other.Revocations)
+	forked, _ := registry.Revocations.ListForked(other.Revocations)
 	for _, desk := range desks {
-		secret := desk.getCancellationSecret()
+		secret := registry.getCancellationSecret(desk)
 		isListed := desk.Entry != nil && other.IsActive(desk.Index) && other.Member(desk.Index).Keys.Identity == desk.Entry.Keys.Identity
+		isPending := other.Revocations.HasCancellation(forked, secret) && registry.isCancellationPending(secret)
 		hasReturned := desk.IsContested && other.IsActive(desk.Index)
 		switch {
 		case isListed || desk.isDirectory():
 			continue
-		case other.Revocations.HasCancellation(unknown, secret) && !registry.isCancellationPending(secret) && !hasReturned:
+		case other.Revocations.HasCancellation(unknown, secret) && !isPending && !hasReturned:
 			if !desk.IsRevoked || desk.IsUnconfirmed {
 				recovery.ForkRevokedNames = append(recovery.ForkRevokedNames, desk.Name)
 			}
 			recovery.UnconfirmedNames = slices.DeleteFunc(recovery.UnconfirmedNames, func(name string) bool { return name == desk.Name })
 			desk.IsRevoked, desk.WasRevoked, desk.IsUnconfirmed = true, true, false
 			desk.cancelInvitations()
-		case !isComplete && desk.isMember():
+		case desk.isMember() && (!isComplete || other.Revocations.HasCancellation(forked, secret) && !isPending):
+			// If both copies have revoked the desk, the other may have done so after its return here.
 			recovery.contestDesk(desk)
 		case desk.IsUnconfirmed && desk.Entry != nil && other.Contains(desk.Index) && (len(unknown) > 0 || !isComplete):
 			desk.IsContested = true
@@ -260,9 +262,9 @@ func (network Network) isCancellationPending(secret []byte) bool {
 // suspendForkedMembers shuts out the unnamed members that forked has added as unconfirmed, if the registry has
 // revoked a desk that forked may list among them with another key. It takes all desks, and precedes the merge of the logs.
 func (registry *registry) suspendForkedMembers(forked *roster.Roster, desks []*Desk, recovery *Recovery) (err error) {
-	unknown, isComplete := forked.Revocations.ListUnknown(registry.Revocations)
+	unknown, isComplete := forked.Revocations.ListForked(registry.Revocations)
 	if !slices.ContainsFunc(desks, func(desk *Desk) bool {
-		secret := desk.getCancellationSecret()
+		secret := registry.getCancellationSecret(desk)
 		forkHasCancellation := desk.IsCancellationLogged && isComplete && !registry.Revocations.HasCancellation(unknown, secret) && !registry.isCancellationPending(secret)
 		return (desk.WasRevoked || desk.IsRevoked && !desk.IsUnconfirmed) && !desk.isKnownTo(forked) && !forkHasCancellation
 	}) {

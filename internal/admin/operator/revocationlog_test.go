@@ -29,7 +29,8 @@ func TestOutdatedRegistryMergesARosterWithALowerSerial(t *testing.T) {
 	outdated := restored.publishRoster()
 	checkError(t, held.CheckUpdate(outdated.Certificate()), "would undo a revocation")
 	recovery := restored.recoverFrom(f)
-	if !slices.Equal(recovery.ForkRevokedNames, []string{"0"}) || !slices.Equal(recovery.UnconfirmedNames, []string{"1"}) || recovery.UnnamedCount != 1 {
+	if !slices.Equal(recovery.ForkRevokedNames, []string{"0"}) || !slices.Equal(recovery.UnconfirmedNames, []string{"1"}) || recovery.UnnamedCount != 1 ||
+		recovery.LastSerial != outdated.Serial {
 		t.Errorf("the recovery is %+v", recovery)
 	}
 	merged := restored.publishRoster()
@@ -428,12 +429,9 @@ func TestMergeRevokesADeskWhateverItsKeys(t *testing.T) {
 			f.joinAndCheckIn(f.rotate("change"))
 			f.publishRoster()
 		},
-		"restored by an earlier release": func(f *fixture) {
-			checkNoError(f.t, f.update(func(registry *registry) error {
-				desk, err := registry.getDesk("change")
-				desk.InvitationDigest, desk.FirstDigest = nil, nil
-				return errors.Join(err, registry.putDesk(desk))
-			}))
+		"new signing key": func(f *fixture) {
+			checkNoError(f.t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+			f.publishRoster()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -454,5 +452,21 @@ func TestMergeRevokesADeskWhateverItsKeys(t *testing.T) {
 				t.Error("the merge has dropped the revocation")
 			}
 		})
+	}
+}
+
+func TestAdoptionRevokesADeskThatBothCopiesHaveInvited(t *testing.T) {
+	f := newFixture(t)
+	standby := f.restoreBackup()
+	_, err := standby.Recover(false)
+	checkNoError(t, err)
+	f.admit("North")
+	f.publishChange()
+	standby.admit("change")
+	standby.publishRoster()
+	checkNoError(t, standby.Revoke([]string{"change"}))
+	standby.publishRoster()
+	if f.recoverFrom(standby); f.publishRoster().IsActive(6) {
+		t.Error("the revoked desk has kept the key that this copy gave it")
 	}
 }

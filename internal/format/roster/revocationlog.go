@@ -59,16 +59,22 @@ func (log RevocationLog) MayCover(held Header) bool {
 	return log.Covers(held) || !hasCommonBranch && len(log.Branches) == MaxRevocationBranchCount && len(log.listMissing(held.Revocations)) == 0
 }
 
-// ListUnknown returns the IDs of other that log has neither inherited nor repeated. Unless isComplete, other may have evicted more.
-func (log RevocationLog) ListUnknown(other RevocationLog) (unknown []RevocationID, isComplete bool) {
+// ListForked returns the IDs of other that log has not inherited. Unless isComplete, other may have evicted more.
+func (log RevocationLog) ListForked(other RevocationLog) (forked []RevocationID, isComplete bool) {
 	count, _ := log.countForked(other)
 	missing := log.listMissing(other)
 	for index, id := range other.IDs {
-		if int64(len(other.IDs)-index) <= count && !slices.Contains(log.IDs, id) || slices.Contains(missing, id) {
-			unknown = append(unknown, id)
+		if int64(len(other.IDs)-index) <= count || slices.Contains(missing, id) {
+			forked = append(forked, id)
 		}
 	}
-	return unknown, count <= int64(len(other.IDs))
+	return forked, count <= int64(len(other.IDs))
+}
+
+// ListUnknown is ListForked without the IDs that log has repeated.
+func (log RevocationLog) ListUnknown(other RevocationLog) (unknown []RevocationID, isComplete bool) {
+	forked, isComplete := log.ListForked(other)
+	return slices.DeleteFunc(forked, func(id RevocationID) bool { return slices.Contains(log.IDs, id) }), isComplete
 }
 
 // mayExtend reports whether a roster with log may revoke a key that one with held admits.

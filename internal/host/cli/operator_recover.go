@@ -125,7 +125,7 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	}
 	if recovery.IsDirectoryShutOut {
 		fmt.Printf("  - The directory node has a new key, which members do not know. Once the status shows\n"+
-			"    a roster after %d, copy %s over the roster_file of one connected member.\n", recovery.Serial, rosterFile)
+			"    a roster after %d, copy %s over the roster_file of one connected member.\n", max(recovery.Serial, recovery.LastSerial), rosterFile)
 	}
 	if recovery.ReplacesLaterRosters {
 		fmt.Printf("    The copy also replaces the rosters after %d, so repeat any revocation of yours that they had.\n"+
