@@ -87,8 +87,10 @@ func TestRetractCancelsAnUnsentTip(t *testing.T) {
 	}
 	checkOnlyCancellation("without tip_id", desk.Client, "")
 	checkOnlyCancellation("for another token's tip", client.New(desk.Config.APIURL(), colleague.Token), "tip_id ID")
-	if _, output := runRetraction(desk.Client, client.NewSecret(), "tip_id ID linked_count 2 last_revision 1"); !strings.HasPrefix(output, "pending") {
-		t.Errorf("after a correction at another desk, retract printed %q; expected a retraction", output)
+	for _, suffix := range []string{"tip_id ID linked_count 2 last_revision 1", "tip_id " + strings.Repeat("a", 64)} {
+		if _, output := runRetraction(desk.Client, client.NewSecret(), suffix); !strings.HasPrefix(output, "pending") {
+			t.Errorf("with %q from another desk, retract printed %q; expected a retraction", suffix, output)
+		}
 	}
 
 	var requestCount atomic.Int32

@@ -17,7 +17,7 @@ It also took the revision of a cancelled retraction for that of a correction, an
 
 **Rejected.** Cancelling within the submission of a retraction: released programs expect the receipt of a broadcast.
 
-**Cost.** One more request for each retraction. If the file records a correction that the desk does not know, the tip is cancelled and the retraction is still sent, because another desk may have published that correction.
+**Cost.** One more request for each retraction. If the file records a correction that the desk does not know, or another tip with the secret, the tip is cancelled and the retraction is still sent, because another desk may have published those.
 So is the retraction of a cancelled tip whose receipt is gone.
 
 **Test.** `TestRetractCancelsAnUnsentTip`, `TestInboxRetractionCancelsAnUnsentTip`, `TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret`, `TestCancellationOfATipThatIsBeingStoredIsBusy`, `TestRetractWaitsForItsNodeUntilItsTimeout`, `TestRetractionIsNotRecordedAsACorrection`.

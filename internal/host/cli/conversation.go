@@ -107,13 +107,13 @@ func (command *retractCommand) Run() error {
 	}
 	receipt, err := command.repeatCancellation(max(command.Timeout, minStoreTimeout), file.cancelTip)
 	switch code := client.GetErrorCode(err); {
-	case err == nil && file.lastRevision == 0:
+	case err == nil && file.lastRevision == 0 && !file.namesOtherTip(receipt.ID):
 		file.recordRetraction()
 		command.printReceipt(client.Submission{}, receipt)
 		return nil
 	case err == nil:
 		file.isCancelled = true
-		printRisk("the tip is cancelled; the retraction is still sent, because another desk may have sent a correction")
+		printRisk("the tip is cancelled; the retraction is still sent, because another desk may have sent a correction or a copy")
 	case code != client.CodeNotFound && code != client.CodeNotCancellable:
 		return err // The tip may be cancelled, and a retraction would then publish its reason without it.
 	case strings.HasSuffix(err.Error(), "cancel those first"):

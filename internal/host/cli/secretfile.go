@@ -185,6 +185,9 @@ func (file secretFile) recordOutcome(submission client.Submission, receipt clien
 	kind, lines := submission.Kind, ""
 	if kind == "" || kind == client.KindQuestion {
 		file.restoreContent()
+		if kind == "" && submissionErr != nil && (submission.Channel == "" || submission.IsPublic) {
+			receipt.LinkedCount = 1 // Only the node knows the count of an anonymous channel's tip.
+		}
 	} else if submissionErr != nil && !submission.IsLookup {
 		if file.isRepeatCounted {
 			return
@@ -221,6 +224,11 @@ func (file secretFile) restoreContent() {
 	if _, statErr := os.Stat(file.path); statErr != nil {
 		printRisk(fmt.Sprintf("the secret's file is gone and cannot be written again: %v", err))
 	}
+}
+
+// namesOtherTip reports whether a repeat at another desk has stored a tip with the secret that is not the one with id.
+func (file secretFile) namesOtherTip(id string) bool {
+	return strings.Contains(strings.ReplaceAll(file.content, "tip_id "+id, ""), "tip_id ")
 }
 
 // cancelTip falls back on the tip's ID, for a mistyped secret and for a node of an earlier release.

@@ -81,7 +81,7 @@ func (command *sendCommand) Run() error {
 	var file secretFile
 	if err == nil && command.SecretFile != nil {
 		// A repeat needs the secret of the first command. The node refuses it for another tip.
-		file, err = createSecretFile(*command.SecretFile, command.formatInitialCount(), command.IdempotencyKey != nil)
+		file, err = createSecretFile(*command.SecretFile, "", command.IdempotencyKey != nil)
 	}
 	if err != nil {
 		return err
@@ -94,14 +94,6 @@ func (command *sendCommand) Run() error {
 		submission.Channel = string(*command.Channel)
 	}
 	return command.broadcastSubmission(submission, command.Text, file)
-}
-
-// formatInitialCount returns the count that a secret's file needs even without a receipt. Only the node knows that of an anonymous channel.
-func (command *sendCommand) formatInitialCount() string {
-	if command.Channel != nil && !command.Public {
-		return ""
-	}
-	return "linked_count 1\n"
 }
 
 // broadcastSubmission takes the command's TEXT argument, and a file that is zero if the submission has no secret.

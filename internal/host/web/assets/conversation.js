@@ -138,17 +138,17 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   controls.disabled = true;
   setState('saving', 'Saving. Keep this page open.');
   outcome.scrollIntoView({ block: 'nearest' });
-  let receipt, submission, known, isTipCancelled;
+  let receipt, submission, known, cancelledID;
   try {
     known = counts && await mergeCounts(secret, counts);
-    // A retraction would publish a tip that has not left. Only a correction, which another desk may have sent, still needs it.
-    isTipCancelled = query.kind === 'retraction' && await cancelUnsentTip(secret);
-    if (isTipCancelled && !known.lastRevision) {
+    // A retraction would publish a tip that has not left. Only a correction or a copy, which another desk may have sent, still needs it.
+    cancelledID = query.kind === 'retraction' && await cancelUnsentTip(secret);
+    if (cancelledID && !known.lastRevision && counts.tipIDs.every((tipID) => tipID === cancelledID)) {
       setState('cancelled', 'The tip had not left this desk, and is erased. Neither it nor the retraction is sent.');
       if (isInDialog()) clearField(id);
       return false;
     }
-    if (mustCheckSecret && !isTipCancelled && !await checkSecret(secret)) {
+    if (mustCheckSecret && !cancelledID && !await checkSecret(secret)) {
       setState('refused', 'Not sent. This computer has no tip with this secret, so it may be mistyped or that of a question. If it is correct, send again.');
       return false;
     }
@@ -168,7 +168,7 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     }
   }
   const notes = [
-    isTipCancelled ? ' The tip had not left this desk, and is erased.' : receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
+    cancelledID ? ' The tip had not left this desk, and is erased.' : receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
     receipt.linked_count && receipt.remaining !== null && query.kind !== 'retraction'
       && ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.`,
   ].filter(Boolean).join('');

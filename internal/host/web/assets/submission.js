@@ -27,13 +27,13 @@ async function fetchStamp() {
   }
 }
 
-// Returns whether the tip with secret has not left the node and is now cancelled. It throws if the node does not decide that.
+// Returns the ID of the tip with secret if that has not left the node and is now cancelled. It throws if the node does not decide that.
 export async function cancelUnsentTip(secret) {
   for (const startTime = Date.now(); ; await sleep(POLL_INTERVAL_MS)) {
     try {
-      return (await fetchJSON('DELETE', '/v1/broadcasts', { headers: { 'Treecast-Secret': secret } })).state === 'cancelled';
+      return (await fetchJSON('DELETE', '/v1/broadcasts', { headers: { 'Treecast-Secret': secret } })).id;
     } catch (error) {
-      if (['not_found', 'not_cancellable', 'method_not_allowed'].includes(error.code)) return false;
+      if (['not_found', 'not_cancellable', 'method_not_allowed'].includes(error.code)) return undefined;
       if ((error instanceof APIError && error.code !== 'busy') || Date.now() - startTime > CONNECT_TIMEOUT_MS) throw error;
     }
   }
