@@ -49,6 +49,10 @@ const (
 	demandMemoryCount = 25
 	// drainLoad is the share of what saturated uplinks carry that is admitted meanwhile.
 	drainLoad = 0.75
+	// If busyTreeShare of the admitted trees carry a broadcast, the senders' queues hide the demand. Saturated uplinks then
+	// get hiddenDemandLoad times their capacity from full trees, which leaves room for the nodes that do not lag.
+	busyTreeShare    = 0.25
+	hiddenDemandLoad = 0.5
 	// maxSubmissionsPerTree is the highest demand that the probability follows.
 	maxSubmissionsPerTree = 16
 	// priorityRoundCount is how long a message keeps its priority at the leaves, so
@@ -117,7 +121,7 @@ type backlog struct {
 	admittedSeconds, arrivedCount float64
 	// laterSeconds is its part from after the congestion began.
 	laterSeconds float64
-	// limit is the probability before the backlog.
+	// limit is the probability before the backlog, or a lower one for a hidden demand.
 	limit float64
 }
 
@@ -167,6 +171,9 @@ func (meter *Meter) GetSubmissionProbability() float64 {
 // GetRate returns the network's recent broadcasts per second.
 func (meter *Meter) GetRate() float64 { return meter.rate }
 
+// IsLoaded reports whether the network's rate is high enough to be the cause of a delay.
+func (meter *Meter) IsLoaded() bool { return meter.rate >= minCapacityShare*meter.capacity }
+
 func (meter *Meter) hasBacklog() bool { return meter.backlog.remainingCount > 0 }
 
 // getPriority returns one of a message's priorityCount ranks at the leaves. A lower one is better.
@@ -212,7 +219,8 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 		meter.handleFlashCrowd(floor)
 		probability = meter.GetProbability()
 	case isCongested || meter.hasBacklog():
-		probability = max(meter.followBacklog(lag, isCongested), min(floor/meter.submissionFactor, meter.GetProbability()))
+		probability = meter.followBacklog(lag, isCongested)
+		probability = max(probability, min(floor/meter.submissionFactor, meter.GetProbability(), meter.backlog.limit))
 	default:
 		probability = meter.followRate(meter.rate)
 	}
@@ -272,6 +280,9 @@ func (meter *Meter) followBacklog(lag time.Duration, isCongested bool) float64 {
 	secondsPerBroadcast := arrivedSeconds / (b.arrivedCount + 1)
 	b.admittedSeconds, b.arrivedCount = b.admittedSeconds-arrivedSeconds/demandMemoryCount, b.arrivedCount*(1-1.0/demandMemoryCount)
 	load := meter.getUsableCapacity()
+	if meter.throughput.isSaturated && meter.rate >= busyTreeShare*b.limit*meter.treesPerSecond {
+		b.limit = min(b.limit, hiddenDemandLoad*load/meter.treesPerSecond)
+	}
 	if b.remainingCount--; isCongested {
 		if b.remainingCount < meter.lagCount-1 {
 			b.laterSeconds = 0

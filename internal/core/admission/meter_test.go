@@ -304,3 +304,20 @@ func TestFakedSheddingDoesNotDelayTheReactionToAnOverload(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "shed-retries-look-like-spare-capacity", violation)
 }
+
+// Each node gets several submissions per tree, so a small fall of the probability does not lower the rate.
+func TestSaturationEndsAlthoughFullTreesHideTheDemand(t *testing.T) {
+	const treeRate, maxRate = 60, 25
+	n := newNetwork(t)
+	n.SetRoster(rostertest.NewNetwork(t, treeRate, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxBroadcastRate = 1, 1000, capacity
+	}).Roster, 3*time.Second)
+	n.offer(1, 10)
+	n.ownLag = 3 * time.Second // The excess is lost and retried, so neither the lag nor the rate shows it.
+	for range 20 {
+		n.offer(maxRate/n.GetProbability(), 1)
+	}
+	if admittedRate := n.GetProbability() * treeRate; admittedRate > 0.7*maxRate {
+		t.Errorf("full trees would carry %.0f broadcasts a second; expected at most 70%% of %d", admittedRate, maxRate)
+	}
+}

@@ -19,6 +19,9 @@ const (
 	maxPublicPendingCount = 256
 	// maxQueuedRoundCount bounds the time to send them. It allows 50 bursts of 3 attempts.
 	maxQueuedRoundCount = 150
+	// Load lowers the rate at which that queue drains. It then ends at maxStandingCount broadcasts, once one has waited for maxFirstBurstDelay.
+	maxStandingCount   = 8
+	maxFirstBurstDelay = 5 * time.Second
 	// maxReturnedCount more of each kind may have returned or be deferred.
 	maxReturnedCount = 1 << 14
 	// maxPendingSize bounds the bytes of the pending messages of each kind, because each write encodes all of them.
@@ -51,7 +54,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := cmp.Or(outbox.checkArrivalLimit(channel), outbox.checkCapacity(channel)); err != nil {
+	if err := cmp.Or(outbox.checkArrivalLimit(channel), outbox.checkCapacity(now, channel)); err != nil {
 		return Receipt{}, err
 	}
 	if submission.Seed != nil && channel.Last.Sequence == 0 {
@@ -155,14 +158,14 @@ func (submission Submission) validateChannelOptions() error {
 }
 
 // checkCapacity returns a *BusyError if a new broadcast could not be sent in time.
-func (outbox *Outbox) checkCapacity(channel Channel) error {
+func (outbox *Outbox) checkCapacity(now clock.Network, channel Channel) error {
 	var reason string
 	switch conditions, needsToken := outbox.conditions, outbox.conditions.areTokensRequired(); {
 	case !conditions.isReady():
 		return outbox.newUnreadyError(conditions.NotReadyReason)
 	case conditions.NoTreeReason != "" && !channel.IsPublic:
 		reason = conditions.NoTreeReason
-	case outbox.isQueueFull(channel.IsPublic):
+	case outbox.isQueueFull(channel.IsPublic), conditions.IsLoaded && !channel.IsPublic && outbox.hasStandingQueue(now):
 		reason = "too many of this node's broadcasts are pending"
 	case !outbox.Inbox.HasPoolRoom(needsToken), channel.Last.Sequence > 0 && !outbox.Inbox.HasBufferRoom(needsToken):
 		reason = "too many of the network's broadcasts await the directories"
@@ -211,4 +214,16 @@ func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 	treeCount := outbox.Roster.GetTreeRate(outbox.Self) * int(outbox.Roster.Parameters.TreesPerRound)
 	return queuedCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||
 		!outbox.areBurstsPreemptible() && attemptCount >= treeCount*maxQueuedRoundCount
+}
+
+// hasStandingQueue reports whether the node's trees do not keep up with its submissions. Retries, and
+// broadcasts that wait for anything but a tree or a token, do not count.
+func (outbox *Outbox) hasStandingQueue(now clock.Network) bool {
+	count, isOverdue := 0, false
+	for _, queued := range outbox.entries {
+		if !queued.isFinal() && !queued.IsPublic && queued.burstCount == 0 && outbox.isSendable(queued) {
+			count, isOverdue = count+1, isOverdue || now.Sub(queued.SubmittedAt) > maxFirstBurstDelay
+		}
+	}
+	return count >= maxStandingCount && isOverdue
 }
