@@ -661,6 +661,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk that restarted during its catch-up skipped the rest](stale-mark-skips-history.md)
 - [A relay with a lost host's longer roster served a revoked desk](stale-relay-serves-revoked-desk.md)
 - [The floor passed a tip before its acceptance](stall-counts-towards-history.md)
+- [After a stall, a leader on a thin uplink caused the next one](stalled-leader-repeats-whole-entries.md)
 - [After a loss of all logs and a backward step, running nodes got a gap every 2 minutes](step-back-after-loss-repeats-gaps.md)
 - [A step back of the clocks hid a rollback](step-back-hides-rollback.md)
 - [A backward clock step with a restart made a repeat a second broadcast](step-with-restart-defeats-stamp.md)

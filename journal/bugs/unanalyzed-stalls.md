@@ -6,6 +6,10 @@
 
 **Cause.** The tokens admit more trees than the uplinks carry. Their datagrams took 296 MB against 63 MB for all links, 2,249 links were replaced, and the directories signed 25 checkpoints in 290 s.
 
+Admission does not react, because the network carries only 10 to 20 tips a second. That is below the sixteenth of `max_broadcast_rate` from which a lag counts as congestion, and nearly all tips are stored within 20 s.
+A lower allowance of tokens would not help either: the desks' stocks of 64 cover the whole load. [One cause of the slow recovery](stalled-leader-repeats-whole-entries.md) is fixed.
+The directories still lose their leader every few seconds afterwards, although it sends only 1 to 5 KB a second of raft messages. What delays those was not traced.
+
 The same sweeps found two other stalls, which are fixed: [an epoch needed a withheld checkpoint](epoch-needs-withheld-checkpoint.md) in 82000228, and stored public tips never left while tokens were required in 90000649.
 
 Expected failure: `overload-delays-answers.toml` in `TestOpenSchedulesKeepThePromises`.

@@ -55,8 +55,16 @@ type appendQueue struct {
 	expiresAt clock.Local
 }
 
-func (g *group) isLoaded() bool {
-	return g.throughput.recentSize*float64(len(g.directories)-1) > maxUplinkShare*g.UploadMbitPerSecond*1e6/8*windowHorizon.Seconds()
+func (g *group) isLoaded() bool { return g.exceedsUplinkShare(0) }
+
+// exceedsUplinkShare reports whether the copies of the recent entries, and of addedSize more bytes, need over maxUplinkShare.
+func (g *group) exceedsUplinkShare(addedSize int) bool {
+	return (g.throughput.recentSize+float64(addedSize))*float64(len(g.directories)-1) > maxUplinkShare*g.UploadMbitPerSecond*1e6/8*windowHorizon.Seconds()
+}
+
+// needsAbbreviation also counts what is yet to be sent. After a stall nothing is recent, and whole copies of that would cause the next stall.
+func (g *group) needsAbbreviation(entries []*raftpb.Entry) bool {
+	return len(entries) > 0 && g.exceedsUplinkShare(max(sumEntrySizes(entries), g.getUncommittedSize()))
 }
 
 // abbreviateEntry returns data itself unless that is a well-formed entryBodies.

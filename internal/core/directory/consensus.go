@@ -168,9 +168,10 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		g.sendReport(receiver) // A new leader needs a quorum of them for its first checkpoint.
 	}
 	encoded := g.encodeMessage(kindRaft, &header)
+	isAbbreviated := g.needsAbbreviation(output.GetEntries())
 	for _, entry := range output.GetEntries() {
 		data := entry.GetData()
-		if g.isLoaded() {
+		if isAbbreviated {
 			data = g.abbreviateEntry(data)
 		}
 		encoded = codec.AppendList(codec.Append(encoded, entry.GetTerm()), data)

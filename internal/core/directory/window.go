@@ -37,5 +37,9 @@ func (g *group) getBatchSize() int { return min(g.getWindowSize()/16, maxBatchSi
 
 // getAppendableSize returns how many more bytes of messages the leader can append now.
 func (g *group) getAppendableSize() int {
-	return g.getWindowSize() - sumEntrySizes(g.log.listEntries(g.committedIndex+1, g.log.lastIndex))
+	return g.getWindowSize() - g.getUncommittedSize()
+}
+
+func (g *group) getUncommittedSize() int {
+	return sumEntrySizes(g.log.listEntries(g.committedIndex+1, g.log.lastIndex))
 }
