@@ -102,3 +102,10 @@ A member can falsely claim a first request, which works once per cycle.
 
 The same test with 50,000 wallets showed a second defect. A wallet fetches its reply by asking again, after up to 150 s at that size, and the issuer kept only 1,024 to 2,048 replies.
 Of at most 19,200 batches signed in 10 minutes, a first one reached 1,932 wallets before, and 15,229 after both changes. The replies can now take about 80 MB at that size.
+
+## A new key, and a full pool
+
+Two simulations closed gaps in the tests, and neither showed a violation.
+
+- Two directories were replaced during a flood among 40 peers, which changes the token key. In three seeds, about 15% of the submissions got a busy answer, and all others were accepted within 22 s.
+- One member flooded 15 peers while the directories had no quorum for 200 s. The pools stopped at 131,072 tips, the half for those without a token. Desks answered busy, and every stored tip was accepted after the directories' return.

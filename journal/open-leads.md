@@ -2,12 +2,6 @@
 
 Independent tests left these suspicions. Most come from reading alone. Their confirmed finds have a `bug-NAME.md` here.
 
-## The store and admission
-
-- Within 10 minutes of a flash crowd, `sheddingCheck` ignores the next one until its average load recovers. Two crowds 130 s apart among 1,500 simulated peers lost nothing,
-  but the median latency was 31 s with 304 busy, against 21 s with 538 on 5e65a64.
-- A restart forgets the feeds' limit.
-
 ## Relays and anonymity
 
 
@@ -27,5 +21,5 @@ From reading, unless a run is named:
 
 ## Not run
 
-Spare links among over 80 nodes; a new token key during a flood; the systemd units; Safari; the web inbox among 1,000 members; a completely full pool; and hours that close by themselves.
+Spare links among over 80 nodes; the systemd units; Safari; the web inbox among 1,000 members; and hours that close by themselves.
 No independent test has run the fixes after db93a6b2, or those of the monitor, port mapping and the relays' record of cells.

@@ -389,6 +389,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [U+FFFC had no label and no warning](object-replacement-is-not-flagged.md)
 - [A returning desk fetched up to 1,024 old tips ahead of new ones](old-heads-delay-new-tips.md)
 - [Offers of old tips displaced a node's own lookups](old-offers-evict-lookups.md)
+- [Open: a desk that returns with an old pool causes busy answers](old-pool-starts-rationing.md)
 - [Half of the previous release's claims of a removal did not count](old-relays-claims-miss-gap.md)
 - [A tip with a token of the previous key stayed pending for minutes](old-token-keeps-tip-pooled.md)
 - [One gap or fork disabled checks for the rest of a run](one-gap-disables-checks.md)

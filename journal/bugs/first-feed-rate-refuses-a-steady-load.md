@@ -10,3 +10,4 @@ threshold, and their rates need about half a minute to reach the load. One token
 **Tests.** `TestSteadyFeedsBelowTheThresholdAreNotRefusedAfterAPause`, `TestLimitedFeedRefusesBeyondAQueueOf10Seconds` and that fault test.
 
 **Cost.** A limited feed's tip can wait for 10 s where it was refused before. Fewer than about five feeds that share such a load still get busy answers at first.
+A restart forgets the limit. One node then releases at most 256 tips at once, and several can cause one more pause, which sets it again.

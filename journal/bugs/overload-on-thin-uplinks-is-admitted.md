@@ -63,7 +63,8 @@ Among 1,000 peers the uplinks are full without any lag, so no node throttles. Al
 No run on real processes has shown the bug or the fixes. Left to try: relays report full uplinks in their probe replies, so that all nodes throttle alike.
 
 **Cost.** Each node has its own estimate, so one that has just started admits more than the others until it sees the backlog. After the overload, 1,384 of 4,702 submissions were refused, instead of 314.
-Under load, a desk that submits faster than it can send gets a busy answer after 5 s.
+Under load, a desk that submits faster than it can send gets a busy answer after 5 s. In one run of `peak.toml` with 1,000 peers at 60 tips/s, that refused 32 of 3,495 submissions instead of none,
+and the p99 from submission to delivery fell from 49 to 18 s.
 
 **Tests.** `TestAdmissionFollowsUplinksThatCarryLessThanTheCapacity`. Its queue grew to 96 to 312 s before, and now to 11 s.
 The second fix has `TestStandingQueueIsRefusedOnlyUnderLoad` and `TestSaturationEndsAlthoughFullTreesHideTheDemand`.

@@ -23,6 +23,10 @@ The second and third rows were rejected on paper: the leaves of one burst would 
 `overload.toml` with 1,000 peers and a capacity of 20/s had a p99 of 57 s before and 55 s after. It was not run with 50,000.
 
 **What remains.** A member that has faked a signature still makes the nodes ignore real ones until the load has confirmed them. The fifth row is about that case.
+So does a real flash crowd whose load has fallen below the capacity within 10 s of its last signature. Two crowds 130 s apart among 1,500 simulated peers lost nothing, but the median latency was 31 s, against 21 s before that check.
+
+No rule on the arriving tips can end both this and [the faked refusals](chosen-ids-fake-overload.md). A member can release exactly the tips that the leaves of a real crowd would release, so a node reacts to both at the same moment.
+A shorter test of the load makes each faked refusal cheaper by as much. Only the leaves know the difference, so nodes would have to ask the leaves of the latest rounds. That was not built.
 
 Test: `TestRepeatedFourfoldOverloadIsRefusedInsteadOfQueued`.
 
