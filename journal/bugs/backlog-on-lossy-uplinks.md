@@ -17,6 +17,9 @@ The directories then list about 20 tips a second, while the other returning peer
 
 **Wrong guess.** That the directories' window is the limit, as the last row shows. 90000983 was not traced separately. It has no outage, and misses the limit by a second.
 
+[A fix of the leader](stalled-leader-repeats-whole-entries.md) lowered the runs with the violation from 11 of 36 seeds to 5. Two of those 36 then had one tip that reached a desk with a download budget up to 2.3 s late, against none before.
+In the one that was traced, the tip was accepted 10 s after that desk had returned, and was [part of its history](late-report-outruns-catch-up.md).
+
 **Left to try.** A returning directory could download the oldest tips first, and leave room on its links for the directories' own messages.
 
 Expected failure: `backlog-on-lossy-uplinks.toml` in `TestOpenSchedulesKeepThePromises`.
