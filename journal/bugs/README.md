@@ -54,6 +54,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A capped copy count kept the channel limit of more copies](capped-copies-keep-channel-limit.md)
 - [After a catch-up, the inbox listed the newest tip below older ones](catch-up-buries-newest-tip.md)
 - [A desk with 10 Mbit/s never caught up at peak](catch-up-never-ends.md)
+- [A catch-up that filled a small disk kept it full](catch-up-outruns-reserve.md)
 - [`revoke` exited with 0 in a minority while the directory node was catching up](catching-up-hides-minority.md)
 - [A minority released its roster to new relays while the directory node was catching up](catching-up-releases-roster.md)
 - [Long chained channels "broke" P5](chained-channel-false-violation.md)

@@ -16,4 +16,4 @@ holds those too, up to the 20 MiB of a whole new archive. A fixed reserve of tha
 
 **Tests.** `TestUnwritableArchiveLosesNoRetractionAndIsReported`, `TestRestartWithAnUnwritableArchiveLosesNoRetraction`, `TestRetentionFreesAFullDiskOnlyAfterItHasArchivedTheAmendments` and `TestRetentionAwaitsTheArchiveIfAnotherProgramTakesTheReserve`.
 
-**Cost.** Up to 20 MiB of disk, and an unused field of the manifest. If the reserve had no room to grow, or another program takes it, the disk stays full until its user frees space. The node warns `storage_failed` meanwhile.
+**Cost.** Up to 20 MiB of disk, and an unused field of the manifest. If another program takes the reserve, or the archive fills the disk, that stays full until its user frees space. The node warns `storage_failed` meanwhile.

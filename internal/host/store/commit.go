@@ -77,10 +77,10 @@ func (log *diskLog) commit() error {
 	var err error
 	for maxCount := len(batch); len(batch) > 0 && err == nil; maxCount = min(maxCount, len(batch)) {
 		var count int
-		count, err = log.writeBatch(batch[:maxCount])
+		count, err = log.writeReservedBatch(batch[:maxCount])
 		batch = batch[count:]
 		// Retention can free only what is synced, so a full disk gets as much as fits.
-		if isDiskFull(err) && log.writer != nil && log.writer.truncateUnsynced() == nil && maxCount > 1 {
+		if isDiskFull(err) && (log.writer == nil || log.writer.truncateUnsynced() == nil) && maxCount > 1 {
 			maxCount, err = maxCount/2, nil
 		}
 	}
@@ -157,9 +157,8 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 		start := len(output)
 		output = record{entry, updated.getEnd(), first}.appendTo(output, updated.Seed)
 		index = append(index, newIndexEntry(entry, updated.Size, len(output)-start))
-		if updated.Count++; entry.message != nil && entry.message.ClaimsAmendment() {
-			updated.AmendmentSize += int64(len(output) - start)
-		}
+		updated.Count++
+		updated.AmendmentSize += entry.getAmendmentSize()
 		updated.Size, updated.LastAppendTime = offset+int64(len(output)), entry.appendTime
 		if log.isSegmentFull(updated) {
 			break

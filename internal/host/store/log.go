@@ -47,8 +47,6 @@ type diskLog struct {
 	waitBudget            waitBudget
 
 	// These belong to the maintenance goroutine.
-	reserveSize     int64
-	spareCount      int
 	isUsingReserve  bool
 	hasGarbage      bool
 	retiredKeyFiles []*keyFile
@@ -60,6 +58,10 @@ type diskLog struct {
 	// writer appends to the last segment. It is nil if that is sealed.
 	writer      *segmentWriter
 	writeBuffer []byte
+
+	reserveFileMutex sync.Mutex
+	reserveSize      int64
+	spareCount       int
 
 	manifestMutex sync.Mutex
 

@@ -109,14 +109,48 @@ func TestBacklogOfAHangingDiskIsRetainedFromItsCommitOn(t *testing.T) {
 	})
 }
 
+func newAmendment(t *testing.T, serial int) *message.Message {
+	trailer := slices.Concat([]byte{message.FrameKindRetraction}, make([]byte, message.FrameTrailerSize-len(message.FrameMagic)), []byte(message.FrameMagic))
+	amendment, err := message.ParseTrusted(testNetwork, slices.Concat(newMessage(serial, 1, 3900).Bytes(), trailer))
+	requireNoError(t, err)
+	return amendment
+}
+
+func TestBacklogOfAmendmentsThatExceedsTheDiskLeavesRoomForTheArchive(t *testing.T) {
+	for _, capacity := range []int64{5 << 19, 3 << 20, 7 << 19} {
+		synctest.Test(t, func(t *testing.T) {
+			store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: quotaFileSystem{newMemoryFileSystem(), capacity}})
+			defer func() { _ = store.Close() }()
+			const amendmentCount = 280
+			var amendments []Entry
+			store.SetArchiver(func(_ context.Context, first, end inbox.Position) ([]inbox.Position, error) {
+				for position := first; position < min(end, amendmentCount); position += 64 {
+					store.WriteChunk(ChunkNumber(position), amendments[position:min(position+64, end, amendmentCount)])
+				}
+				return nil, nil
+			})
+			store.log.reserveMutex.Lock() // One commit gets the whole backlog.
+			for index := range amendmentCount {
+				amendments = append(amendments, Entry{Message: newAmendment(t, index)})
+				store.Log().AppendMessage(amendments[index].Message, 0)
+			}
+			appendMessages(store.Log(), 720, 4096)
+			store.log.reserveMutex.Unlock()
+			for index := range time.Duration(20) {
+				advanceTime(time.Minute)
+				allowRetention(store.Log(), clock.Network((2+index)*time.Hour))
+			}
+			requireEqual(t, "SyncedEnd", store.Log().SyncedEnd(), store.Log().End())
+		})
+	}
+}
+
 // openArchivingStore returns a store whose archive gets amendmentCount amendments from a full disk's log, which has those and 1,500 other messages.
 func openArchivingStore(t *testing.T, files quotaFileSystem, amendmentCount int) *Store {
-	payload := slices.Concat(make([]byte, 3900), []byte{message.FrameKindRetraction}, make([]byte, message.FrameTrailerSize-len(message.FrameMagic)), []byte(message.FrameMagic))
 	store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
 	var amendments []Entry
 	for index := range amendmentCount {
-		amendment, err := message.ParseTrusted(testNetwork, slices.Concat(newMessage(index, 1, 1).Bytes(), payload))
-		requireNoError(t, err)
+		amendment := newAmendment(t, index)
 		store.Log().AppendMessage(amendment, 0)
 		amendments = append(amendments, Entry{Message: amendment})
 	}

@@ -77,6 +77,14 @@ func (entry logEntry) getMemorySize() int {
 	return overhead + len(entry.message.Bytes())
 }
 
+// getAmendmentSize returns the size of the entry's record if that claims to be an amendment, and otherwise 0.
+func (entry logEntry) getAmendmentSize() int64 {
+	if entry.message == nil || !entry.message.ClaimsAmendment() {
+		return 0
+	}
+	return int64(recordHeaderSize + len(entry.message.Bytes()) + checksumSize)
+}
+
 // getTag returns the zero Tag for a gap.
 func (entry logEntry) getTag() message.Tag {
 	if entry.message == nil {

@@ -8,10 +8,12 @@ import (
 	"io"
 	"os"
 	"strconv"
+
+	"treecast/internal/core/inbox"
 )
 
 // Retention writes a key file, the archive and the manifest before it deletes anything. The reserve
-// is a file that holds the disk space for those writes.
+// is a file that holds the disk space for those writes. Invariant: it has grown for an entry before that is committed.
 const (
 	reserveName = "reserve"
 	// reserveStepSize is the least surplus of the reserve, and the unit in which it grows.
@@ -37,7 +39,7 @@ func (log *diskLog) maintainWithReserve() error {
 		err = errors.Join(log.releaseReserve(), log.maintain())
 		log.isUsingReserve = false
 	}
-	log.growReserve() // Also after an error, or commits would take the space that the next attempt needs.
+	log.growReserve() // Also after an error, or checkpoints would take the space that the next attempt needs.
 	return err
 }
 
@@ -46,6 +48,8 @@ func (log *diskLog) getSparePath(index int) string {
 }
 
 func (log *diskLog) releaseReserve() error {
+	log.reserveFileMutex.Lock()
+	defer log.reserveFileMutex.Unlock()
 	err := removeIfExists(log.files, log.getPath(reserveName))
 	for index := range spareFileCount {
 		err = cmp.Or(err, removeIfExists(log.files, log.getSparePath(index)))
@@ -60,16 +64,20 @@ func (log *diskLog) isRemovalDue() bool {
 	return log.getRetainedStartLocked(log.progress.getStorable()) > log.saved.Start
 }
 
-// getRequiredReserveSize returns 0 without retention. An empty log has a reserve too, because one commit can fill the disk.
-func (log *diskLog) getRequiredReserveSize(archiveSize int64) int64 {
+// getRequiredReserveSize returns the size for the log with the unsynced entries of batch, or 0 without retention.
+func (log *diskLog) getRequiredReserveSize(batch []logEntry) int64 {
+	archiveSize := log.getArchiveReserveSize(batch)
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if log.options.RetentionAge == 0 && log.options.RetentionSize == 0 {
 		return 0
 	}
-	size := int(log.root.getSyncedEnd()-log.root.IndexedEnd)*keyEntrySize +
-		len(log.recentKeys)*keyFileOverhead + manifestCopyCount*(len(log.root.keyFiles)*binary.Size(keyFileInfo{})+
-		estimateProgressSize(log.progress.getStorable())+len(log.root.segments)*binary.Size(segment{}))
+	// The entries after the storable Progress can become its early keys.
+	end, progress := log.root.getSyncedEnd()+inbox.Position(len(batch)), log.progress.getStorable()
+	manifestSize := manifestCopyCount * (len(log.root.keyFiles)*binary.Size(keyFileInfo{}) + len(log.root.segments)*binary.Size(segment{}) +
+		estimateProgressSize(progress) + int(min(end-min(progress.LogEnd, end), inbox.MaxEarlyKeyCount))*binary.Size(inbox.EarlyKey{}))
+	// The manifest first grows to that size, and is then replaced again.
+	size := int(end-log.root.IndexedEnd)*keyEntrySize + len(log.recentKeys)*keyFileOverhead + 2*manifestSize
 	// A damaged key file is rewritten before the removal, too.
 	rewriteSize := 0
 	for _, info := range log.root.keyFiles {
@@ -79,12 +87,15 @@ func (log *diskLog) getRequiredReserveSize(archiveSize int64) int64 {
 	return int64(size/reserveStepSize+2) * reserveStepSize
 }
 
-// getArchiveReserveSize covers a copy of the last chunk and the log's amendments. One part in
-// retentionGranularity of the log is added for the amendments that are not counted yet.
-func (log *diskLog) getArchiveReserveSize() int64 {
+// getArchiveReserveSize covers a copy of the last chunk and the amendments of the log and of batch. One part in
+// retentionGranularity of the log is added for the amendments that a crash or an earlier release has left uncounted.
+func (log *diskLog) getArchiveReserveSize(batch []logEntry) int64 {
 	log.archive.mutex.Lock()
 	size := log.archive.chunkSize
 	log.archive.mutex.Unlock()
+	for _, entry := range batch {
+		size += entry.getAmendmentSize()
+	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	for _, listed := range log.root.segments {
@@ -95,9 +106,10 @@ func (log *diskLog) getArchiveReserveSize() int64 {
 
 // growReserve ignores a failure, since commits report a full disk and the next call tries again.
 func (log *diskLog) growReserve() {
-	if size := log.getRequiredReserveSize(log.getArchiveReserveSize()); size > log.reserveSize {
-		log.reserveSize += log.extendReserve(size - log.reserveSize)
-	}
+	size := log.getRequiredReserveSize(nil)
+	log.reserveFileMutex.Lock()
+	defer log.reserveFileMutex.Unlock()
+	_ = log.extendReserve(size)
 	for ; log.reserveSize > 0 && log.spareCount < spareFileCount; log.spareCount++ {
 		opened, err := log.files.openFile(log.getSparePath(log.spareCount), os.O_WRONLY|os.O_CREATE, fileMode)
 		if err != nil {
@@ -107,13 +119,49 @@ func (log *diskLog) growReserve() {
 	}
 }
 
-func (log *diskLog) extendReserve(addedSize int64) (writtenSize int64) {
+// writeReservedBatch is writeBatch after the reserve has grown for batch. On a full disk it returns that growth, so that a smaller batch can fit.
+func (log *diskLog) writeReservedBatch(batch []logEntry) (count int, err error) {
+	presentSize, size := log.getRequiredReserveSize(nil), log.getRequiredReserveSize(batch)
+	log.reserveFileMutex.Lock()
+	keptSize := max(log.reserveSize, presentSize)
+	err = log.extendReserve(size)
+	log.reserveFileMutex.Unlock()
+	if !isDiskFull(err) { // Any other failure of the reserve stops no commit.
+		count, err = log.writeBatch(batch)
+	}
+	if isDiskFull(err) {
+		log.shrinkReserve(keptSize)
+	}
+	return count, err
+}
+
+// extendReserve grows the reserve as far toward size as it can. reserveFileMutex must be held.
+func (log *diskLog) extendReserve(size int64) error {
+	if size <= log.reserveSize {
+		return nil
+	}
 	opened, err := log.files.openFile(log.getPath(reserveName), os.O_WRONLY|os.O_CREATE, fileMode)
 	if err != nil {
-		return 0
+		return err
 	}
 	defer closeQuietly(opened)
 	// Random bytes take space on a file system that compresses, too.
-	writtenSize, _ = io.CopyN(io.NewOffsetWriter(opened, log.reserveSize), rand.Reader, addedSize)
-	return writtenSize
+	writtenSize, err := io.CopyN(io.NewOffsetWriter(opened, log.reserveSize), rand.Reader, size-log.reserveSize)
+	log.reserveSize += writtenSize
+	return err
+}
+
+// shrinkReserve ignores a failure, which only leaves less room for the log.
+func (log *diskLog) shrinkReserve(size int64) {
+	log.reserveFileMutex.Lock()
+	defer log.reserveFileMutex.Unlock()
+	if size >= log.reserveSize {
+		return
+	}
+	if opened, err := log.files.openFile(log.getPath(reserveName), os.O_WRONLY, 0); err == nil {
+		defer closeQuietly(opened)
+		if opened.Truncate(size) == nil {
+			log.reserveSize = size
+		}
+	}
 }
