@@ -3,6 +3,7 @@ package chain_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/propertytest"
 )
 
@@ -100,6 +102,22 @@ func TestRetiredDirectoriesVerifyOnlyTheirPositionsAboveTheFloor(t *testing.T) {
 	if third.VerifyCheckpoint(network, kept) == nil {
 		t.Error("a retired key verifies a checkpoint below the floor")
 	}
+}
+
+// An appointment keeps the keys of the directories that stay, so their conflict is no easier to forge than one of the present epoch.
+func TestConflictOfReappointedDirectoriesStaysValidBelowTheFloor(t *testing.T) {
+	kept := signCheckpoint(0, 0, 1, 2)
+	conflict := chain.Conflict{Abandoned: signCheckpoint(2, 0, 1, 2).GetSignedHeader(), Rival: kept.GetSignedHeader()}
+	second := signEpoch(t, signEpoch(t, nil, chain.Header{}, 0, 1, 2, 3), kept.Header, 0, 1, 2, 3)
+	if !second.VerifyConflict(network, &conflict) {
+		t.Fatal("the second epoch refuses the conflict of the first")
+	}
+	third := signEpoch(t, second, chain.Header{Epoch: 2, Listed: chain.Range{First: 3, End: 3}, ReplicatedEnd: 3, Floor: 2}, 0, 1, 2, 3)
+	var violation error
+	if !third.VerifyConflict(network, &conflict) {
+		violation = errors.New("the third epoch refuses a conflict that its own directories have signed")
+	}
+	knownbug.ExpectFailure(t, "fork-loses-tip-without-a-gap", violation)
 }
 
 func TestEpochRefusesSetsThatOneDirectoryCanFork(t *testing.T) {
