@@ -1,9 +1,6 @@
 # Open leads
 
-Independent tests left these suspicions. Most come from reading alone. Their confirmed finds have a `bug-NAME.md` here.
-
-## Relays and anonymity
-
+Independent tests left these suspicions. Most come from reading alone. Their confirmed finds have a file in [bugs](bugs/README.md).
 
 ## From the independent tests of 25a6ab51 and its fixes
 

@@ -92,6 +92,16 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 - **Some random schedules run for minutes,** and the product does not spin in them. 90002482 and 90002496 pass after they have awaited a deferral of over 3 simulated hours, at 0.01 s per second.
   90002512, 90001980 and 90002280 add flooding colluders, advance at 0.1 to 0.2 s per second, and were not run to their end. The heap of the last grew to 0.9 GiB in 2,100 s, which is not traced.
 
-## Not reviewed yet
+## The checkers' later changes, and the README's limits
 
-The new rule for the floor, and that [one named sender](bugs/one-named-tip-violates-p4.md) leaves P4 undecided.
+| Change | Verdict |
+|---|---|
+| The floor is compared with each listing | Stricter. It omits only floors of an epoch that has voided the listing. Its test fails under four mutations of the rule. A fifth, which drops the older exception for a base's floor, survives it, but can only add reports |
+| [One named sender](bugs/one-named-tip-violates-p4.md) leaves P4 undecided | Weaker only for samples of up to three tips, where the violation was unfounded. Such a run exits with 0, as `inconclusive`. The test fails if the least count is 1 or 3 |
+| The simulated operator needs two directories' hash of the index | It has the rule of `cutAtReplicated`. Where the command fails and advises `--rebuild-index`, it rebuilds at once |
+| The open schedule of the lossy backlog permits late tips at desks with a budget | Weaker than needed: any number passed. It now permits under 10 deliveries. That one seed of 12 must show a bug that 5 of 36 have will often need new seeds |
+| A merged shape's test of `plan`, the tests of `replace` and of forks with many revocations, and four kept schedules' seeds | As strict or stricter, by reading |
+| The limit that [a fork can lose a tip without a gap](bugs/fork-loses-tip-without-a-gap.md) | Sound for rolled-back holders and replaced keys. It was not for directories that are appointed again, which is a known issue with an expected failure |
+| The limit of needless gaps | Sound after a restart. After a fork, it shows only that some are unavoidable, but a gap that says "may" breaks no promise |
+| The limit that a new tip follows its predecessors | It follows from P3. The threat model now lists it as an exception to P1 |
+| The other known issues that left the README | Each has a fix and a test in its journal file, including all four long fault tests. This review did not run those |

@@ -18,6 +18,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip's amendments could show its desk's tree rate](amendments-show-tree-rate.md)
 - [One neighbor could make a node strict without any message](announcements-cause-strict-mode.md)
 - [Any violation passed for an open bug](any-violation-passes-for-open-bug.md)
+- [`appoint` failed on a busy machine after one missed call](appoint-fails-on-one-missed-call.md)
 - [`appoint` just after a restart of all relays voided the whole history](appointment-after-a-restart-voids-history.md)
 - [During a pending roster, `appoint` did not say until when the service must run](appointment-omits-grant-time.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
@@ -41,6 +42,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A failed service did not exit while its log was blocked](blocked-log-prevents-exit.md)
 - [A stalled reader of standard error stopped a node](blocked-log-stops-node.md)
 - [A tip behind a `blocked` gap can expire undelivered](blocked-tip-never-arrives.md)
+- [The steps after a break-in stalled if the thief had revoked one of four directories](break-in-blocks-readmission.md)
 - [The steps after a break-in stranded every desk if the thief had replaced all relays](break-in-strands-readmitted-desks.md)
 - [A desk with a download budget called an incomplete log complete](budget-hides-catching-up.md)
 - [Without directories, a desk with a download budget called its incomplete log complete](budget-omits-tips-without-directories.md)
@@ -213,7 +215,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
 - [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
 - [A node that missed heights missed a fork](fork-across-missing-heights.md)
-- [Open: an outdated copy can admit a desk whose invitation was revoked](fork-admits-revoked-invitation.md)
+- [An outdated copy admitted a desk whose invitation was revoked](fork-admits-revoked-invitation.md)
 - [A fork within one epoch lost a tip without a gap](fork-loses-tip-without-a-gap.md)
 - [The first epoch's directory could go on signing bitmaps alone](former-single-directory-signs-alone.md)
 - [The documented skip did not pass a `reset` gap](forward-cannot-skip-reset.md)
@@ -341,7 +343,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a backup of a running desk was restored, a stored cursor repeated tips](live-backup-repeats-tips.md)
 - [A desk with 1.6 times the network's traffic never caught up](live-orphans-starve-catch-up.md)
 - [A failed lock made commands call an intact registry damaged](lock-error-reported-as-damage.md)
-- [Open: an outdated copy with 16 to 32 more revoking rosters can undo a revocation](long-fork-undoes-revocation.md)
+- [An outdated copy with 16 to 32 more revoking rosters undid a revocation](long-fork-undoes-revocation.md)
 - [A round trip over 1 s was reported as a firewall](long-round-trip-reported-as-udp-blocked.md)
 - [A watermark with trailing bytes hid every later erasure](long-watermark-stays-damaged.md)
 - [A relay with a lost host's longer roster could not return with a new key](longer-lost-roster-blocks-new-key.md)
@@ -362,6 +364,11 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Recorded cells could be replayed after a majority's time steps back](majority-step-allows-replays.md)
 - [A repeated marker could link an answer to a correction](markers-repeat.md)
 - [`matrix` hid broken promises](matrix-hides-violations.md)
+- [Open: an image of the service's memory can undo a revocation](memory-image-undoes-revocation.md)
+- [A merge damaged the registry if both copies had admitted one key](merge-damages-registry.md)
+- [A merge dropped a revocation if the restored host had given the desk a new key](merge-drops-revocation-after-new-key.md)
+- [A key whose revocation was merged became a member again](merge-keeps-revoked-join.md)
+- [Merges restored retired keys, and dropped settings silently](merges-restore-retired-keys.md)
 - [A neighbor's wrong clock dated a desk's log in the future](minority-time-dates-log-in-future.md)
 - [A neighbor's old clock reordered a channel](minority-time-reorders-channel.md)
 - [A tip stayed undelivered if its desk was off when it became an orphan](missed-orphan-prevents-resend.md)
@@ -372,6 +379,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [With mixed retention, a returning desk never became ready](mixed-retention-never-ready.md)
 - [A muted feed kept new tips from the inbox](muted-feed-blocks-inbox.md)
 - [After a restart, a named token could not cancel its tip](named-token-cannot-cancel-after-restart.md)
+- [A NAT-PMP lease held a relay's port for an hour after a change of its address](nat-pmp-lease-outlasts-address.md)
 - [A new channel was ended for an outage that it never had](new-channel-charged-for-earlier-outage.md)
 - [A restart ended a channel for a time gap that preceded it](new-channel-ends-for-older-gap.md)
 - [A member that did not relay became a relay on a new computer](new-computer-publishes-address.md)
@@ -393,6 +401,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: a desk that returns with an old pool causes busy answers](old-pool-starts-rationing.md)
 - [Half of the previous release's claims of a removal did not count](old-relays-claims-miss-gap.md)
 - [A tip with a token of the previous key stayed pending for minutes](old-token-keeps-tip-pooled.md)
+- [A restored service made revoked relays forget their revocation](older-refusal-ends-revocation.md)
 - [One gap or fork disabled checks for the rest of a run](one-gap-disables-checks.md)
 - [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)
 - [One named sender in a tiny sample counted as a violation of P4](one-named-tip-violates-p4.md)
@@ -482,8 +491,8 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A refused `send` removed the secret of a tip that its repeat got accepted](refusal-removes-shared-secret.md)
 - [A refused `retract` or `correct` spent the tip's budget](refused-amendment-spends-budget.md)
 - [On a nearly full disk, a feed's refused submissions blocked erasures](refused-feed-blocks-erasure.md)
-- [On a full disk, a channel's closure failed together with a refused tip](refused-tip-fails-closure.md)
 - [`pin add` and `pin remove` reported a stored change as not stored](refused-pin-change-is-stored.md)
+- [On a full disk, a channel's closure failed together with a refused tip](refused-tip-fails-closure.md)
 - [One changed bit dropped desks from the registry without an error](registry-damage-is-silent.md)
 - [Inviting an expired desk again erased its `relay=no`, domain and email](reinvitation-drops-relay-bar.md)
 - [A node that had rejected a bitmap kept the older one](rejected-bitmap-is-never-used.md)
@@ -676,6 +685,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`send --strict` sent in a small network after its node had waited for a key](strict-send-ignores-small-network.md)
 - [A suspended desk could not withdraw its offer to relay](suspension-blocks-withdrawal.md)
 - [After a suspension, the inbox listed old tips first](suspension-lists-old-tips-first.md)
+- [`directories replace` with swapped names reported success](swapped-replace-succeeds.md)
 - [`tail --follow` exited at a restart during its backlog](tail-follow-exits-at-restart.md)
 - [`tail` never ended behind a slow consumer](tail-never-reaches-end.md)
 - [A minority whose TCP packets were dropped accepted tips](tcp-drop-minority-accepts.md)
@@ -684,6 +694,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A minority whose TCP links were reset accepted tips for 4 to 7 s](tcp-reset-minority-accepts.md)
 - [Closing the terminal skipped the erasure](terminal-hangup-skips-erasure.md)
 - [After a restart, a stolen login link was reported as expired](third-use-reported-as-expired.md)
+- [Open: after merges among three copies, a revoked desk can keep a key](three-copies-keep-second-key.md)
 - [Three forgers gave readers false gaps](three-forgers-cause-time-gaps.md)
 - [After all clocks stepped back at a restart, tips stayed pending for an hour](time-steps-back-before-rosters.md)
 - [A tip was accepted just as every log removed it](tip-accepted-as-logs-remove-it.md)

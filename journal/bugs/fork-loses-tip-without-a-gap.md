@@ -28,12 +28,15 @@ Such a conflict now counts, but causes at most two gaps, which end with that dir
 **What no node can learn.** The loss itself cannot be prevented, because two quorums of four share only two directories. These cases also leave no gap:
 
 - Every machine that knew of the tip is rolled back. All disks then equal those of a run in which the network was only down, and the tip was never sent. A gap in one run is a gap after every outage.
-- The holder returns after the signing keys are retired: a single directory has handed over to other keys, or two further appointments have followed and the floor has passed that epoch.
+- The holder returns after the signing keys are retired: a single directory has handed over to other keys, or two further appointments have replaced the signers and the floor has passed that epoch.
   Its report is then exactly what those keys can forge without any fork. A rule that gives a gap in one case gives it in the other, and keys are retired so that their thieves can cause none.
 
 **Open.** The holder returns below the floor, and no stall contradicts its head: 64 later stalls have displaced that one, a crash has lost it, or the prevailing branch was already higher, as two corrupt directories can arrange.
 No node keeps enough of the chain below the floor to compare an arbitrary head with it. Only the directories' index could, which is the second option above.
 By reading, a report whose head lies in the future also hides those of a second fork in the same epoch until that date. That takes a forging quorum, or two forks and a step back of network time.
 `TestHolderThatReturnsBelowTheFloorAfter64StallsCausesAGap` is expected to fail.
+
+An epoch also drops the keys of an earlier one if it appoints the same directories, which keep their keys. Their conflict is then no easier to forge than one of the present epoch, so the argument above does not cover that case, as a review found.
+Nodes could verify an earlier epoch's conflict with the present keys. That has not been tried. `TestConflictOfReappointedDirectoriesStaysValidBelowTheFloor` is expected to fail.
 
 **Measured.** `radio-desks.toml` with 150 peers and the seeds 1 to 3 has no fork, and gave the same deliveries, latencies and bytes per payload byte before and after the first fix.
