@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -137,5 +138,39 @@ func TestRetractionLeavesWithItsDeferredTip(t *testing.T) {
 		if delays := f.measureDeferral(deferred, retraction); delays[1]-delays[0] > decisionRound {
 			t.Fatalf("the tip waited for %d s, and its retraction for %d s", delays[0], delays[1])
 		}
+	}
+}
+
+func TestBroadcastsBehindADeferredTipAreCancelledFirstAfterACrash(t *testing.T) {
+	for _, isAmendment := range []bool{false, true} {
+		f := newRenewingFixture(t)
+		deferred := f.submit("a")
+		f.stored.IsFromCleanStop = true
+		f.restart()
+		f.runWithCheckpoints(2 * decisionRound)
+		var later *message.Message
+		if isAmendment {
+			later = f.submitFrame(message.FrameKindCorrection, deferred)
+			f.stored.AmendedIDs = map[message.ID][]message.ID{later.ID(): {deferred.ID()}}
+		} else {
+			later = f.submit("a")
+		}
+		f.restart()
+		f.runWithCheckpoints(2 * decisionRound)
+		if err := f.CancelBroadcast(deferred.ID()); !errors.Is(err, outbox.ErrNotCancellable) {
+			t.Fatalf("isAmendment is %t: cancelling the tip first gave %v", isAmendment, err)
+		}
+		if err := errors.Join(f.CancelBroadcast(later.ID()), f.CancelBroadcast(deferred.ID())); err != nil {
+			t.Errorf("isAmendment is %t: %v", isAmendment, err)
+		}
+	}
+}
+
+func TestCancellationReleasesNoAmendmentThatMayHaveLeft(t *testing.T) {
+	f := newRenewingFixture(t)
+	deferred := f.deferUnsentBroadcast()
+	f.submitMany(outbox.Submission{Payload: tip, IsLinked: true, MayHaveLeft: true, AmendedIDs: []message.ID{deferred.ID()}}, 1)
+	if err := f.CancelBroadcast(deferred.ID()); !errors.Is(err, outbox.ErrNotCancellable) {
+		t.Errorf("cancelling the tip gave %v", err)
 	}
 }

@@ -24,7 +24,7 @@ func (outbox *Outbox) CancelBroadcast(id message.ID) error {
 		return !e.isFinal() && e.Receipt.Tag == cancelled.Receipt.Tag && e.Receipt.Sequence > cancelled.Receipt.Sequence
 	}):
 		return fmt.Errorf("%w: later broadcasts of its channel need it; cancel those first", ErrNotCancellable)
-	case slices.ContainsFunc(outbox.entries, func(e *entry) bool { return e.IsCancellable && slices.Contains(e.amendedIDs, id) }):
+	case slices.ContainsFunc(outbox.entries, func(e *entry) bool { return slices.Contains(e.amendedIDs, id) }):
 		return fmt.Errorf("%w: its later corrections or retraction would then be sent without it; cancel those first", ErrNotCancellable)
 	case cancelled.phase == phaseWaiting:
 		if err := outbox.checkLostState(cancelled); err != nil {
@@ -43,10 +43,21 @@ func (e *entry) isCertainlyUnsent() bool {
 		(e.Search.Result == SearchOpen || e.Search.Result == SearchGapBeforeSending)
 }
 
-// staysCancellable returns Record.AwaitsWrite for the next write. That ends early enough to delay no burst, whose time would show the wait.
-func (outbox *Outbox) staysCancellable(e *entry) bool {
-	return e.IsCancellable && outbox.isAnonymous(e) &&
-		(e.isResumed || outbox.presence.isAway || outbox.tickedAt.Add(WriteInterval+MinVisibleOutage) < max(e.heldUntil, e.deferral.until))
+// listLongWaits returns the broadcasts whose wait, or that of one which they await, outlasts the next writes. Only those
+// get Record.AwaitsWrite, so it ends early enough to delay no burst, whose time would show the wait.
+func (outbox *Outbox) listLongWaits() map[*entry]bool {
+	isWaiting, isChannelWaiting := map[*entry]bool{}, map[message.Tag]bool{}
+	for _, e := range outbox.entries {
+		if e.isFinal() || !outbox.isAnonymous(e) {
+			continue
+		}
+		hasOwnWait := e.isResumed || outbox.presence.isAway || outbox.tickedAt.Add(WriteInterval+MinVisibleOutage) < max(e.heldUntil, e.deferral.until)
+		if hasOwnWait && e.phase != phaseReturned || isChannelWaiting[e.Receipt.Tag] ||
+			outbox.isAnyAmended(e, func(amended *entry) bool { return isWaiting[amended] && !e.retracts(amended) }) {
+			isWaiting[e], isChannelWaiting[e.Receipt.Tag] = true, true
+		}
+	}
+	return isWaiting
 }
 
 // checkLostState searches for a resumed broadcast before its first decision does. A later state than the stored one may have sent it.

@@ -80,10 +80,10 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 
 // listDurableRecords returns Snapshot.Records.
 func (outbox *Outbox) listDurableRecords() []Record {
-	records, pendingTags := make([]Record, 0, len(outbox.entries)), outbox.listPendingTags()
+	records, pendingTags, isWaiting := make([]Record, 0, len(outbox.entries)), outbox.listPendingTags(), outbox.listLongWaits()
 	for _, included := range outbox.entries {
 		record := included.Record
-		record.AwaitsWrite = outbox.staysCancellable(included)
+		record.AwaitsWrite = record.IsCancellable && isWaiting[included]
 		included.AwaitsWrite = included.AwaitsWrite || record.AwaitsWrite // The write may succeed at any moment.
 		record.IsChannelClosed = record.IsChannelClosed || included.closureID != 0
 		switch {
