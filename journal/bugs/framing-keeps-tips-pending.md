@@ -28,5 +28,8 @@ A trace shows nine debts of the same size, and 1 to 6 nats against each colluder
 **A second attempt** left the first layer out of a relay's total. The commit is "Judge a relay's first layer apart from its other layers", which the next one reverts. Hops then failed for over a minute with 1 of 48 seeds, instead of 4 of 16.
 Testing both totals left 4 of 32, and keeping 128 disputes 3 of 16. The first variant is promising, but it does not end the bug, and weakens the evidence against droppers in large networks by an amount that we have not measured.
 
+**A third attempt** left out the first layer's passes only while the network's hop success was low, which would not have weakened anything in a large network. It was worse. With the seeds 1 to 48, hops failed for over a minute
+in 10 runs without it, in 15 below a hop success of 0.65, and in 16 below 0.8. It was not committed.
+
 Few seeds of the schedule kept tips pending, and each change of the core moved them. The expected failure `TestMonitorRemovesThreeFramersOfNineRelays` therefore shows the cause instead:
 with 4 of 16 seeds, hops fail beyond `fault_bound` for over a minute.
