@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -38,6 +39,8 @@ type Appointment struct {
 	Roster *roster.Roster
 	// Earlier is that of Caller.
 	Earlier []*roster.Roster
+	// Stored has all known rosters before Roster, newest first.
+	Stored []*roster.Roster
 	// LocalAddresses is that of Caller.
 	LocalAddresses map[roster.Index]netip.AddrPort
 	Operator       keys.OperatorPrivate
@@ -255,7 +258,7 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	if lacksQuorum && (!isQuorumLost || survey.hasHistory(base)) {
 		base = survey.findHeldBase(base, now)
 	}
-	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time) {
+	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time, appointment.countMaxRelaysSince(survey.Head.Time)) {
 		base = base.WithGap(now) // Later checkpoints may have been lost with all their holders.
 	}
 	if appointment.DiscardsHistory || lacksQuorum && !survey.hasHistory(base) {
@@ -333,16 +336,32 @@ func (survey *Survey) assessLoss(epoch *chain.Epoch) (isQuorumLost, lacksQuorum 
 	return len(lost) >= term.GetQuorum(), len(term.Directories)-len(lost) < term.GetQuorum()
 }
 
-// hasHalfFollowedSince reports whether each majority of the relays includes one that would know of a later checkpoint.
+// countMaxRelaysSince bounds the relays of each roster that may have been in force since start. The directories
+// count a majority of theirs, which need not be the newest.
+func (appointment Appointment) countMaxRelaysSince(start clock.Network) (count int) {
+	var oldest *roster.Roster
+	for _, oldest = range append([]*roster.Roster{appointment.Roster}, appointment.Stored...) {
+		if count = max(count, oldest.RelayCount()); oldest.GetActivation() <= start {
+			return count
+		}
+	}
+	return max(count, oldest.RelayCount()+oldest.MemberCount()-oldest.ActiveCount()) // Any revoked member may have relayed before.
+}
+
+// hasHalfFollowedSince reports whether each majority of relayCount relays includes one that would know of a later checkpoint.
 // One that has restarted cannot tell whether its disk was rolled back.
-func (survey *Survey) hasHalfFollowedSince(start clock.Network) bool {
-	runningCount := 0
+func (survey *Survey) hasHalfFollowedSince(start clock.Network, relayCount int) bool {
+	runningCount := 0.0
 	for _, report := range survey.reports {
 		if report.FollowedSince <= start {
 			runningCount++
 		}
 	}
-	return 2*runningCount >= len(survey.errors)
+	if calledCount, listedCount := float64(len(survey.errors)), float64(survey.caller.Roster.RelayCount()); calledCount < listedCount {
+		// The estimate from a sample is lowered by three standard deviations.
+		runningCount = listedCount * (runningCount/calledCount - 3*math.Sqrt((1-calledCount/listedCount)/(4*calledCount)))
+	}
+	return 2*runningCount >= float64(max(relayCount, len(survey.errors)))
 }
 
 // hasHistory reports whether each replicated message above the floor of base has a holder.

@@ -195,7 +195,7 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	}
 	return appointment.Appointment{
 		Roster: caller.Roster, Earlier: caller.Earlier, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
-		DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
+		Stored: operator.listEarlierRosters(caller.Roster), DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
 		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
 		ReportKeptKey: func(member roster.Index) {
 			if change.ReportKeptKey != nil {

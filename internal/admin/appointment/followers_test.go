@@ -1,0 +1,60 @@
+package appointment
+
+import (
+	"errors"
+	"testing"
+
+	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
+)
+
+// newFollowerSurvey has called calledCount relays of members, of which runningCount answer and have never restarted.
+func newFollowerSurvey(members *roster.Roster, calledCount, runningCount int) *Survey {
+	survey := Caller{Roster: members}.newSurvey()
+	for rank := range calledCount {
+		if relay := members.Relay(rank); rank < runningCount {
+			survey.reports[relay], survey.errors[relay] = Report{}, nil
+		} else {
+			survey.errors[relay] = errors.New("timeout")
+		}
+	}
+	return survey
+}
+
+func TestHalfOfTheNewestRosterRulesOutNoLossUnderTheEarlierOne(t *testing.T) {
+	network := rostertest.NewNetwork(t, 9, nil)
+	revoking := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.ActivationRound = network.Roster.ActivationRound + 100
+		for index := range members[7:] {
+			members[7+index] = roster.Member{Keys: members[7+index].Keys, IsRevoked: true}
+		}
+		return members
+	})
+	stored, activation := []*roster.Roster{network.Roster}, revoking.GetActivation()
+	for name, test := range map[string]struct {
+		stored       []*roster.Roster
+		headTime     clock.Network
+		runningCount int
+		expected     bool
+	}{
+		"pending at the head":         {stored, activation - 1, 4, false},
+		"pending, and five have run":  {stored, activation - 1, 5, true},
+		"the earlier one is not kept": {nil, activation - 1, 4, false},
+		"in force at the head":        {stored, activation, 4, true},
+	} {
+		relayCount := Appointment{Roster: revoking, Stored: test.stored}.countMaxRelaysSince(test.headTime)
+		if actual := newFollowerSurvey(revoking, 7, test.runningCount).hasHalfFollowedSince(test.headTime, relayCount); actual != test.expected {
+			t.Errorf("%s: a loss is ruled out: %t; expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestHalfOfASampleRulesOutNoLoss(t *testing.T) {
+	members := rostertest.NewNetwork(t, 1000, nil).Roster
+	for runningCount, expected := range map[int]bool{sampleSize / 2: false, sampleSize * 6 / 10: false, sampleSize * 2 / 3: true} {
+		if actual := newFollowerSurvey(members, sampleSize, runningCount).hasHalfFollowedSince(0, members.RelayCount()); actual != expected {
+			t.Errorf("with %d of %d relays, a loss is ruled out: %t; expected %t", runningCount, sampleSize, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# A new epoch lost an accepted tip without a gap if the newest roster had fewer relays
+
+**Found by** an independent test of [the fix for needless gaps](lost-links-cause-a-gap.md), which had exposed it.
+
+**Symptom.** Five of nine relays accepted a tip in a partition and were lost, while the revocation of two of them was pending. After `appoint`, the four survivors had neither the tip nor a gap.
+
+**Cause.** `appoint` ruled out a loss because four of the newest roster's seven relays had run. The directories had counted a majority of the nine.
+
+**Fix.** Half of the relays of the largest roster since the last checkpoint must have run. If that roster is no longer stored, every revoked member counts as a relay.
+The tester also saw, by reading, that half of a sample of 128 proves little. The sample's share is now lowered by three standard deviations.
+
+**Tests.** `TestHalfOfTheNewestRosterRulesOutNoLossUnderTheEarlierOne` and `TestHalfOfASampleRulesOutNoLoss`.
+
+**Cost.** After a lost quorum, a large network gets a gap unless up to 63% of its relays have run, where half were enough.
