@@ -61,8 +61,8 @@ func (gossip *Gossip) hasOffersFor(a *announcer) bool {
 	return !gossip.isRosterOutdated && (a.lastSerial < gossip.Inbox.GetLastSerial() || len(a.repeats) > 0) && len(a.unsettled) < wire.OfferWindow
 }
 
-// repeatOffers offers the stalled entries again while checkpoints arrive, because a neighbor whose buffer was full has
-// discarded them. It omits the links that have yet to send earlier offers.
+// repeatOffers offers the stalled entries again while checkpoints arrive, because a neighbor may have
+// refused them. It omits the links that have yet to send earlier offers.
 func (gossip *Gossip) repeatOffers(now clock.Local) {
 	if now < gossip.nextRepeatAt || gossip.isSaturated || !gossip.Inbox.Chain.IsFresh(now) {
 		return

@@ -147,17 +147,20 @@ func (inbox *Inbox) AwaitsBufferRoom(requestCount int, hasToken bool) bool {
 		inbox.Chain.IsFresh(inbox.now.Local)
 }
 
-func (inbox *Inbox) isStalled(entry *Entry) bool {
-	return entry.IsPooled() && entry.body != nil && inbox.now.Local.Sub(entry.AddedAt) >= verdictTimeout
+func (inbox *Inbox) isOverdue(entry *Entry) bool {
+	return entry.IsPooled() && inbox.now.Local.Sub(entry.AddedAt) >= verdictTimeout
 }
 
-// ListStalled returns the overdue entries whose bodies are in memory, oldest first. A neighbor with a full buffer may have refused them.
+func (inbox *Inbox) isStalled(entry *Entry) bool { return entry.body != nil && inbox.isOverdue(entry) }
+
+// ListStalled returns the overdue entries that a neighbor may have refused, oldest first. It refuses those whose bodies are in
+// memory with a full buffer, and void messages while tokens are enforced. No sender repeats a message that stays pooled.
 func (inbox *Inbox) ListStalled() (stalled []*Entry) {
-	if inbox.pool.stalledCount == 0 {
+	if inbox.pool.stalledCount == 0 && len(inbox.void.Unlisted) == 0 {
 		return nil
 	}
 	for _, entry := range inbox.pool.queue {
-		if inbox.isStalled(entry) {
+		if inbox.isOverdue(entry) && (entry.body != nil || inbox.isUnlisted(entry)) {
 			stalled = append(stalled, entry)
 		}
 	}
