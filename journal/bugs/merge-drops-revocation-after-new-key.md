@@ -9,3 +9,6 @@
 **Fix.** The roster [identifies the revoked desk itself](fork-admits-revoked-invitation.md).
 
 **Test.** `TestMergeRevokesADeskWhateverItsKeys`.
+
+**Second form.** Another independent test showed the same for a desk that had joined after the backup, because the first fix identified desks by their invitations. The name's hash covers it, and a desk that still has a placeholder becomes `unconfirmed`.
+`TestMergeRevokesADeskThatHasJoinedSinceTheBackup` shows both.

@@ -47,7 +47,7 @@ type Recovery struct {
 	SuspendedNames []string
 	// ReleasedNames are the desks that have lost their index, because the roster may list another desk there.
 	ReleasedNames []string
-	// CancelledNames are the desks whose invitations a fork may have revoked.
+	// CancelledNames are the desks that the roster's signer may have revoked, and whose invitations are cancelled.
 	CancelledNames []string
 	// DroppedIndexes are those at which a fork admits a key that the next roster lacks.
 	DroppedIndexes []roster.Index
@@ -112,7 +112,7 @@ func (operator *Operator) ImportRoster(path string) error {
 		return nil
 	}
 	if newest != nil && isNewer(newest, imported) {
-		if !network.Revocations.Merge(newest.Header).Covers(imported.Header) || imported.MemberCount() > max(newest.MemberCount(), network.MemberCount) {
+		if !network.includesRevocations(newest, imported) || imported.MemberCount() > max(newest.MemberCount(), network.MemberCount) {
 			operator.forkedRoster.Store(imported)
 			return nil
 		}
@@ -341,7 +341,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 	if isAdopted {
 		err = errors.Join(err, registry.applyCancellations(newest, desks, &recovery))
 	}
-	registry.Revocations = registry.Revocations.Merge(newest.Header)
+	registry.setRevocations(registry.Revocations.Merge(newest.Header))
 	registry.RestoredRevision = registry.Revision
 	registry.recordUnconfirmedInvitations(desks)
 	recovery.describeMembers(registry, desks)

@@ -70,6 +70,8 @@ type Network struct {
 	Listing Listing `json:"listing,omitzero"`
 	// Revocations are those that the desks include.
 	Revocations roster.RevocationLog `json:"revocations,omitzero"`
+	// EarlierBranches are those of all earlier values of Revocations.
+	EarlierBranches []roster.RevocationBranch `json:"earlier_branches,omitempty"`
 	// NameKey hides the names in Revocations. It follows from the signing key at the first read, so that copies of an earlier release agree.
 	NameKey [sha256.Size]byte `json:"name_key,omitzero"`
 	// PendingCancellations are the arguments of the next roster's calls to roster.RevocationLog.AddCancellation.

@@ -51,7 +51,7 @@ func (network *Network) getCancellationSecret(desk *Desk) []byte {
 func (network *Network) recordRevocations(newest *roster.Roster, members []roster.Member, ownBranch *roster.RevocationBranch) *roster.RevocationBranch {
 	// An earlier release drops the log from the registry. Members would accept its roster unchecked, so they accept its successors too.
 	if newest != nil {
-		if network.Revocations = network.Revocations.Merge(newest.Header); !newest.Revocations.IsPresent {
+		if network.setRevocations(network.Revocations.Merge(newest.Header)); !newest.Revocations.IsPresent {
 			network.Revocations.ReplacedEnd = max(network.Revocations.ReplacedEnd, newest.Serial)
 		}
 	}
@@ -69,8 +69,26 @@ func (network *Network) recordRevocations(newest *roster.Roster, members []roste
 	if log.Count == network.Revocations.Count {
 		return ownBranch
 	}
-	network.Revocations = log
+	network.setRevocations(log)
 	return new(log.GetHead())
+}
+
+// setRevocations takes a descendant of the present log, and keeps the branches that it has evicted.
+func (network *Network) setRevocations(log roster.RevocationLog) {
+	// The head is among the Branches, unless the log has none.
+	for _, branch := range append(slices.Clone(network.Revocations.Branches), network.Revocations.GetHead()) {
+		if !slices.Contains(network.EarlierBranches, branch) {
+			network.EarlierBranches = append(slices.DeleteFunc(network.EarlierBranches, func(earlier roster.RevocationBranch) bool { return earlier.ID == branch.ID }), branch)
+		}
+	}
+	network.Revocations = log
+}
+
+// includesRevocations reports whether the registry and newest together have the revocations of other, however old that is.
+func (network Network) includesRevocations(newest, other *roster.Roster) bool {
+	merged := network.Revocations.Merge(newest.Header)
+	merged.Branches = slices.Concat(merged.Branches, []roster.RevocationBranch{merged.GetHead()}, network.Revocations.Branches, network.EarlierBranches)
+	return merged.Covers(other.Header)
 }
 
 // addKeyChanges adds the keys that members lacks and newest lists. It also adds those that newest revokes if an earlier release has signed that.
@@ -196,14 +214,14 @@ func (registry *registry) mergeForkedRoster(forked *roster.Roster) (Recovery, er
 				recovery.ForkRevokedNames = append(recovery.ForkRevokedNames, desk.Name)
 			}
 		case !desk.hasRetiredKey(member.Keys.Identity) && desk.SerialBeforeEntry <= forked.Serial,
-			desk.hasRetiredKey(member.Keys.Identity) && member.IsRevoked && !desk.WasRevoked:
-			// The other copy has replaced the desk's key, given its index to another desk, or revoked its earlier key.
+			member.IsRevoked && (desk.hasRetiredKey(member.Keys.Identity) && !desk.WasRevoked || isPlaceholder(desk.Name) && !desk.hasRetiredKey(member.Keys.Identity)):
+			// The other copy has replaced the desk's key, given its index to another desk, or revoked another key of it.
 			recovery.contestDesk(desk)
 		}
 		err = errors.Join(err, registry.putDesk(desk))
 	}
 	err = errors.Join(err, registry.suspendForkedMembers(forked, desks, &recovery), registry.applyCancellations(forked, desks, &recovery))
-	registry.Revocations = registry.Revocations.Merge(forked.Header)
+	registry.setRevocations(registry.Revocations.Merge(forked.Header))
 	registry.recordCancellation(true)
 	recovery.describeMembers(registry, desks)
 	return recovery, err
@@ -221,15 +239,23 @@ func (recovery *Recovery) contestDesk(desk *Desk) {
 func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk, recovery *Recovery) (err error) {
 	unknown, isComplete := registry.Revocations.ListUnknown(other.Revocations)
 	forked, _ := registry.Revocations.ListForked(other.Revocations)
+	// A roster whose branches are evicted is most likely an ancestor, which must not shut out all later members.
+	isComplete = isComplete || recovery.IsFork && registry.Revocations.MayCover(other.Header)
+	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {
 		secret := registry.getCancellationSecret(desk)
 		isListed := desk.Entry != nil && other.IsActive(desk.Index) && other.Member(desk.Index).Keys.Identity == desk.Entry.Keys.Identity
 		isPending := other.Revocations.HasCancellation(forked, secret) && registry.isCancellationPending(secret)
+		isCancelled := other.Revocations.HasCancellation(unknown, secret) && !isPending
 		hasReturned := desk.IsContested && other.IsActive(desk.Index)
 		switch {
 		case isListed || desk.isDirectory():
 			continue
-		case other.Revocations.HasCancellation(unknown, secret) && !isPending && !hasReturned:
+		case isCancelled && desk.Entry == nil && hasUnnamedMembers:
+			// It may have returned as one of those, which only Identify can tell.
+			recovery.CancelledNames, desk.WasRevoked = append(recovery.CancelledNames, desk.Name), true
+			desk.cancelInvitations()
+		case isCancelled && !hasReturned:
 			if !desk.IsRevoked || desk.IsUnconfirmed {
 				recovery.ForkRevokedNames = append(recovery.ForkRevokedNames, desk.Name)
 			}

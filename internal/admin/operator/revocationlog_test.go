@@ -470,3 +470,71 @@ func TestAdoptionRevokesADeskThatBothCopiesHaveInvited(t *testing.T) {
 		t.Error("the revoked desk has kept the key that this copy gave it")
 	}
 }
+
+func TestMergeOfAnOldAncestorShutsOutNoMember(t *testing.T) {
+	f := newFixture(t)
+	standby := f.restoreBackup()
+	var names []string
+	for index := range roster.MaxRevocationIDCount + 1 {
+		names = append(names, f.invite(fmt.Sprint("invited ", index), time.Hour).Name)
+	}
+	checkNoError(t, f.Revoke(names))
+	held, ancestor := f.publishRoster(), f.restoreBackup()
+	for index := range roster.MaxRevocationBranchCount {
+		f.Operator = New(f.path)
+		checkNoError(t, f.Revoke([]string{f.invite(fmt.Sprint("later ", index), time.Hour).Name}))
+		f.publishRoster()
+	}
+	checkError(t, held.CheckUpdate(f.publishChange().Certificate()), "too far ahead")
+	checkError(t, f.ImportRoster(ancestor.GetRosterFile()), "already has roster")
+
+	// This registry has never seen the ancestor's branch.
+	standby.recoverFrom(f)
+	_, err := standby.Identify(5, "change")
+	checkNoError(t, err)
+	standby.publishRoster()
+	if standby.ImportRoster(ancestor.GetRosterFile()) == nil {
+		_, err = standby.Recover(false)
+		if checkNoError(t, err); !standby.publishRoster().IsActive(5) {
+			t.Error("the merge has shut out a later member")
+		}
+	}
+}
+
+func TestRestorationRevokesNoDeskThatMayHaveReturned(t *testing.T) {
+	f := newFixture(t)
+	f.invite("North", time.Hour)
+	restored := f.restoreBackup()
+	checkNoError(t, f.Revoke([]string{"North"}))
+	f.joinAndCheckIn(f.rotate("North"))
+	f.publishRoster()
+	if recovery := restored.recoverFrom(f); len(recovery.ForkRevokedNames) > 0 {
+		t.Errorf("ForkRevokedNames is %q; expected none", recovery.ForkRevokedNames)
+	}
+	_, err := restored.Rotate("North", time.Hour)
+	checkError(t, err, "may have a key that would stay valid")
+}
+
+func TestMergeRevokesADeskThatHasJoinedSinceTheBackup(t *testing.T) {
+	for _, name := range []string{"change", fmt.Sprintf(placeholderFormat, 5, 2)} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			standby := f.restoreBackup()
+			f.publishChange()
+			if standby.recoverFrom(f); name == "change" {
+				_, err := standby.Identify(5, name)
+				checkNoError(t, err)
+			}
+			standby.publishRoster()
+			standby.joinAndCheckIn(standby.rotate(name))
+			standby.publishRoster()
+			f.joinAndCheckIn(f.rotate("change"))
+			f.publishRoster()
+			checkNoError(t, f.Revoke([]string{"change"}))
+			f.publishRoster()
+			if standby.recoverFrom(f); standby.publishRoster().IsActive(5) {
+				t.Error("the merge has dropped the revocation")
+			}
+		})
+	}
+}

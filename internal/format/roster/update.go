@@ -15,6 +15,8 @@ var (
 	ErrUpdatePending = errors.New("an earlier roster update is still pending")
 	// ErrMemberChanged: the update is valid, but this process cannot be its member.
 	ErrMemberChanged = errors.New("this node's entry has changed")
+	// ErrRevocationsUnchecked: the update may have evicted the branches of the roster's revocations.
+	ErrRevocationsUnchecked = errors.New("is too far ahead to show that it has the revocations")
 	// ErrFewerMembers: the update is valid apart from its number of entries.
 	ErrFewerMembers = errors.New("a member is revoked and never removed")
 )
@@ -37,6 +39,10 @@ func (roster *Roster) CheckUpdate(next *Certificate) error {
 			"the operator must run recover again with this node's rosters", next.UnknownSerials.Start-1, roster.Serial)
 	}
 	if !next.Revocations.Covers(roster.Header) {
+		if next.Revocations.MayCover(roster.Header) {
+			return fmt.Errorf("roster %d %w of roster %d; a desk takes it from the operator's service once most of its neighbors use it, "+
+				"and the operator's node through recover --roster with a connected member's rosters", next.Serial, ErrRevocationsUnchecked, roster.Serial)
+		}
 		return newUndoneRevocationError(next.Serial, roster.Serial)
 	}
 	err := CheckParameterChange(roster.Parameters, next.Parameters)

@@ -153,7 +153,7 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	}
 	fmt.Println(`  - Compare "treecast operator list" and "parameters" with your changes since the backup,`)
 	fmt.Println("    and repeat any that is missing.")
-	if printNames("The other copy may have revoked these desks, so their invitations are cancelled. Invite them again:", recovery.CancelledNames); !recovery.IsFork {
+	if printNames("These desks may have been revoked, so their invitations are cancelled. Identify, revoke or invite each:", recovery.CancelledNames); !recovery.IsFork {
 		fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
 	}
 	fmt.Println(`  - No backup has a directory's database. If "treecast operator directories" shows your node as erased or stopped,`)

@@ -109,8 +109,7 @@ func fetchNewerRoster(ctx context.Context, settings config.Node, service *enroll
 	if err != nil || stored != nil && newest.Serial <= stored.Serial {
 		return err
 	}
-	if err := checkConflict(stored, newest); errors.Is(err, roster.ErrFewerMembers) ||
-		errors.Is(err, roster.ErrRevocationUndone) && newest.Revocations.MayCover(stored.Header) {
+	if err := checkConflict(stored, newest); errors.Is(err, roster.ErrFewerMembers) || errors.Is(err, roster.ErrRevocationsUnchecked) {
 		return &shorterRosterError{err, newest, stored.Serial}
 	} else if err != nil {
 		return fmt.Errorf("the join service's roster is refused: %w", err)

@@ -15,7 +15,7 @@ import (
 // restored registry are then shorter than theirs. A running node cannot drop indexes, so it reopens with the network's roster.
 // It does the same after so long an absence that the network's roster no longer lists the branches of its revocations.
 
-// shorterRosterError wraps roster.ErrFewerMembers or roster.ErrRevocationUndone.
+// shorterRosterError wraps roster.ErrFewerMembers, roster.ErrRevocationsUnchecked or, for roster_file, roster.ErrRevocationUndone.
 type shorterRosterError struct {
 	error
 	newest       *roster.Roster
@@ -51,7 +51,7 @@ func waitForShorterRosterFile(ctx context.Context, settings config.Node, getStat
 			err = checkConflict(stored, present)
 		}
 		// The registry has this node's revocations too, and can publish them only from the network's roster.
-		if errors.Is(err, roster.ErrFewerMembers) || errors.Is(err, roster.ErrRevocationUndone) {
+		if errors.Is(err, roster.ErrFewerMembers) || errors.Is(err, roster.ErrRevocationUndone) || errors.Is(err, roster.ErrRevocationsUnchecked) {
 			if shorter := (&shorterRosterError{err, present, stored.Serial}); shorter.isConfirmedBy(status) {
 				return shorter
 			}
