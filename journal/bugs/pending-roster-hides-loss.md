@@ -6,9 +6,11 @@
 
 **Cause.** `appoint` ruled out a loss because four of the newest roster's seven relays had run. The directories had counted a majority of the nine.
 
-**Fix.** Half of the relays of the largest roster since the last checkpoint must have run. If that roster is no longer stored, every revoked member counts as a relay.
+**Fix.** Half of the relays of the largest roster since the last checkpoint must have run. The registry records the relay counts of replaced rosters for that.
 The tester also saw, by reading, that half of a sample of 128 proves little. The sample's share is now lowered by three standard deviations.
 
-**Tests.** `TestHalfOfTheNewestRosterRulesOutNoLossUnderTheEarlierOne` and `TestHalfOfASampleRulesOutNoLoss`.
+**Failed attempt.** The first fix counted every revoked member as a relay if the roster was no longer stored. An independent test showed a false gap after a plain restoration.
+
+**Tests.** `TestHalfOfTheNewestRosterRulesOutNoLossUnderTheEarlierOne`, `TestRegistryKeepsTheRelayCountsOfReplacedRostersAndCountsNoReader` and `TestHalfOfASampleRulesOutNoLoss`.
 
 **Cost.** After a lost quorum, a large network gets a gap unless up to 63% of its relays have run, where half were enough.

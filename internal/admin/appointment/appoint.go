@@ -39,8 +39,8 @@ type Appointment struct {
 	Roster *roster.Roster
 	// Earlier is that of Caller.
 	Earlier []*roster.Roster
-	// Stored has all known rosters before Roster, newest first.
-	Stored []*roster.Roster
+	// RelayCounts are those of the rosters before Roster.
+	RelayCounts RelayCounts
 	// LocalAddresses is that of Caller.
 	LocalAddresses map[roster.Index]netip.AddrPort
 	Operator       keys.OperatorPrivate
@@ -258,7 +258,7 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	if lacksQuorum && (!isQuorumLost || survey.hasHistory(base)) {
 		base = survey.findHeldBase(base, now)
 	}
-	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time, appointment.countMaxRelaysSince(survey.Head.Time)) {
+	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time, max(appointment.Roster.RelayCount(), appointment.RelayCounts.FindMaxSince(survey.Head.Time))) {
 		base = base.WithGap(now) // Later checkpoints may have been lost with all their holders.
 	}
 	if appointment.DiscardsHistory || lacksQuorum && !survey.hasHistory(base) {
@@ -334,18 +334,6 @@ func (survey *Survey) assessLoss(epoch *chain.Epoch) (isQuorumLost, lacksQuorum 
 	})
 	term := epoch.GetTerm()
 	return len(lost) >= term.GetQuorum(), len(term.Directories)-len(lost) < term.GetQuorum()
-}
-
-// countMaxRelaysSince bounds the relays of each roster that may have been in force since start. The directories
-// count a majority of theirs, which need not be the newest.
-func (appointment Appointment) countMaxRelaysSince(start clock.Network) (count int) {
-	var oldest *roster.Roster
-	for _, oldest = range append([]*roster.Roster{appointment.Roster}, appointment.Stored...) {
-		if count = max(count, oldest.RelayCount()); oldest.GetActivation() <= start {
-			return count
-		}
-	}
-	return max(count, oldest.RelayCount()+oldest.MemberCount()-oldest.ActiveCount()) // Any revoked member may have relayed before.
 }
 
 // hasHalfFollowedSince reports whether each majority of relayCount relays includes one that would know of a later checkpoint.

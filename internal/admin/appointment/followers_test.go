@@ -31,19 +31,17 @@ func TestHalfOfTheNewestRosterRulesOutNoLossUnderTheEarlierOne(t *testing.T) {
 		}
 		return members
 	})
-	stored, activation := []*roster.Roster{network.Roster}, revoking.GetActivation()
+	counts, activation := RelayCounts{{Count: 8, Until: 1}, {Count: 20, Until: 0}}.Add([]*roster.Roster{revoking, network.Roster}), revoking.GetActivation()
 	for name, test := range map[string]struct {
-		stored       []*roster.Roster
 		headTime     clock.Network
 		runningCount int
 		expected     bool
 	}{
-		"pending at the head":         {stored, activation - 1, 4, false},
-		"pending, and five have run":  {stored, activation - 1, 5, true},
-		"the earlier one is not kept": {nil, activation - 1, 4, false},
-		"in force at the head":        {stored, activation, 4, true},
+		"pending at the head":        {activation - 1, 4, false},
+		"pending, and five have run": {activation - 1, 5, true},
+		"in force at the head":       {activation, 4, true},
 	} {
-		relayCount := Appointment{Roster: revoking, Stored: test.stored}.countMaxRelaysSince(test.headTime)
+		relayCount := counts.FindMaxSince(test.headTime)
 		if actual := newFollowerSurvey(revoking, 7, test.runningCount).hasHalfFollowedSince(test.headTime, relayCount); actual != test.expected {
 			t.Errorf("%s: a loss is ruled out: %t; expected %t", name, actual, test.expected)
 		}

@@ -139,6 +139,11 @@ func (operator *Operator) listEarlierRosters(newest *roster.Roster) []*roster.Ro
 	return slices.DeleteFunc(rosters, func(stored *roster.Roster) bool { return newest == nil || stored.Serial >= newest.Serial })
 }
 
+// addRelayCounts returns counts with the rosters that the directory node has stored before newest.
+func (operator *Operator) addRelayCounts(counts appointment.RelayCounts, newest *roster.Roster) appointment.RelayCounts {
+	return counts.Add(append([]*roster.Roster{newest}, operator.listEarlierRosters(newest)...))
+}
+
 // SurveyDirectories asks the relays, and so works without the service.
 func (operator *Operator) SurveyDirectories(ctx context.Context) (DirectorySet, error) {
 	caller, err := operator.newCaller()
@@ -195,7 +200,7 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	}
 	return appointment.Appointment{
 		Roster: caller.Roster, Earlier: caller.Earlier, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
-		Stored: operator.listEarlierRosters(caller.Roster), DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
+		RelayCounts: operator.addRelayCounts(operator.loadedNetwork.Load().RelayCounts, caller.Roster), DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
 		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
 		ReportKeptKey: func(member roster.Index) {
 			if change.ReportKeptKey != nil {

@@ -165,6 +165,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
 		registry.RelayCount, registry.Listing.IsDue = relayCount, true
+		registry.RelayCounts = operator.addRelayCounts(registry.RelayCounts, signed)
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
 			registry.FirstSkippedSerial, registry.HeldGenerations, registry.NewlySetNames = 0, nil, nil
 		}

@@ -302,8 +302,10 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		}
 	}
 	own := roster.Header{Serial: registry.Serial, Revocations: registry.Revocations}
+	// A copy that has published nothing since its restoration can be too old for a proof that newest follows it.
+	lacksRevocation := !newest.Revocations.MayCover(own) || !registry.NeedsSerialGap && !newest.Revocations.Covers(own)
 	isFork := newest.UnknownSerials.Contains(own.Serial) ||
-		isAdopted && (!newest.Revocations.MayCover(own) || !registry.IsRestored && len(registry.PendingCancellations) > 0)
+		isAdopted && (lacksRevocation || !registry.IsRestored && len(registry.PendingCancellations) > 0)
 	for ; registry.MemberCount < newest.MemberCount(); registry.MemberCount++ {
 		if err := registry.addRecoveredDesk(newest, roster.Index(registry.MemberCount), recovery.IsAdopted); err != nil {
 			return recovery, err
@@ -327,7 +329,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		switch {
 		case desk.Entry == nil || !newest.Contains(desk.Index):
 		case recovery.IsAdopted:
-			err = registry.adoptDesk(desk, joined, newest, own, &recovery)
+			err = registry.adoptDesk(desk, joined, newest, lacksRevocation, &recovery)
 		case desk.undoEntry(newest.Member(desk.Index)):
 			recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
 		}
@@ -349,13 +351,13 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 	return recovery, cmp.Or(err, registry.checkMerge())
 }
 
-// adoptDesk gives desk its entry in newest. joined, which may be nil, was the desk's before the merge, and own has the registry's serial and revocations.
-func (registry *registry) adoptDesk(desk *Desk, joined *Entry, newest *roster.Roster, own roster.Header, recovery *Recovery) error {
+// adoptDesk gives desk its entry in newest. joined, which may be nil, was the desk's before the merge. lacksRevocation: newest may lack one of the registry's.
+func (registry *registry) adoptDesk(desk *Desk, joined *Entry, newest *roster.Roster, lacksRevocation bool, recovery *Recovery) error {
 	if joined != nil && joined.Keys.Identity == newest.Member(desk.Index).Keys.Identity {
 		desk.IsRevoked, desk.IsNewlyRevoked = false, false // Revoke cancels a join, so this one is later.
 	}
 	// A roster that may lack the desk's revocation does not end it with a new key.
-	desk.IsNewlyRevoked = desk.IsNewlyRevoked || desk.IsRevoked && !desk.IsUnconfirmed && !newest.Revocations.Covers(own)
+	desk.IsNewlyRevoked = desk.IsNewlyRevoked || desk.IsRevoked && !desk.IsUnconfirmed && lacksRevocation
 	if desk.ExtraTreeRate == 0 || !newest.MayOmitTreeRate(desk.Index) {
 		desk.ExtraTreeRate = newest.Member(desk.Index).ExtraTreeRate
 	}
@@ -363,7 +365,7 @@ func (registry *registry) adoptDesk(desk *Desk, joined *Entry, newest *roster.Ro
 	err := registry.adoptEntry(desk, newest.Member(desk.Index))
 	if desk.IsRevoked && newest.IsActive(desk.Index) {
 		recovery.RevokedNames = append(recovery.RevokedNames, desk.Name)
-	} else if isKeyInDoubt && desk.isMember() && !newest.Revocations.MayCover(own) {
+	} else if isKeyInDoubt && desk.isMember() && lacksRevocation {
 		recovery.contestDesk(desk) // A roster that the registry has merged earlier may have retired that key.
 	}
 	return err

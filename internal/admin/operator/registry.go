@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"treecast/internal/admin/appointment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
@@ -63,6 +64,8 @@ type Network struct {
 	PublishedAt time.Time `json:"published_at,omitzero"`
 	// RelayCount is the number of relays in that roster, or 0 if that is unknown.
 	RelayCount int `json:"relay_count,omitempty"`
+	// RelayCounts are those of the earlier rosters, of which the directory node keeps only the last.
+	RelayCounts appointment.RelayCounts `json:"relay_counts,omitempty"`
 	// NeedsRoster: a roster is due even if its content is unchanged. Its serial shows an
 	// earlier copy of the registry that it lacks a change, such as a cancelled invitation.
 	NeedsRoster bool `json:"needs_roster,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"treecast/internal/admin/appointment"
 )
@@ -20,5 +21,20 @@ func TestRelayCannotForgeOutputOrHideItsExclusion(t *testing.T) {
 	const refusal = "tls: no application protocol"
 	if described := describeRelay(appointment.Report{Error: refusal}, errors.New(refusal), true); described.Status != RelayExcluded {
 		t.Errorf("a refusal gives %+v; expected an excluded relay", described)
+	}
+}
+
+func TestRegistryKeepsTheRelayCountsOfReplacedRostersAndCountsNoReader(t *testing.T) {
+	f := newFixture(t)
+	reader := f.newRequest(f.invite("reader", time.Hour))
+	reader.Relay = nil
+	f.joinAndCheckIn(reader)
+	f.publishRoster()
+	checkNoError(t, f.Revoke([]string{"0", "reader"}))
+	activation := f.publishRoster().GetActivation()
+	f.publishChange()
+	network, err := f.ReadNetwork()
+	if checkNoError(t, err); network.RelayCounts.FindMaxSince(activation-1) != 5 || network.RelayCounts.FindMaxSince(activation) != 0 {
+		t.Errorf("RelayCounts is %v; expected 5 relays until %d", network.RelayCounts, activation)
 	}
 }

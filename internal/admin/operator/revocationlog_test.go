@@ -538,3 +538,22 @@ func TestMergeRevokesADeskThatHasJoinedSinceTheBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestOldBackupRevokesNoDeskThatHasReturned(t *testing.T) {
+	f := newFixture(t)
+	names := []string{"0"}
+	for index := range roster.MaxRevocationIDCount {
+		names = append(names, f.invite(fmt.Sprint("invited ", index), time.Hour).Name)
+	}
+	checkNoError(t, f.Revoke(names))
+	f.publishRoster()
+	restored := f.restoreBackup()
+	for range roster.MaxRevocationBranchCount + 1 {
+		f.Operator = New(f.path)
+		f.joinAndCheckIn(f.rotate("0"))
+		f.publishRoster()
+	}
+	if restored.recoverFrom(f); !restored.publishRoster().IsActive(1) {
+		t.Error("the recovery has revoked the desk's new key")
+	}
+}

@@ -1,0 +1,13 @@
+# Restoring an old backup revoked the desks that had returned since
+
+**Found by** an independent test of [the branches of the revocations](long-fork-undoes-revocation.md), which caused it.
+
+**Symptom.** A desk was revoked in the backup, and returned with a new key. After 8 further branches, `recover --roster` revoked that key.
+
+**Cause.** The network's roster no longer proved that it had the backup's revocations, so the recovery took it for a fork.
+
+**Fix.** A copy that has published nothing since its restoration takes such a roster for its successor.
+
+**Test.** `TestOldBackupRevokesNoDeskThatHasReturned`.
+
+**Cost.** The node of such a backup refuses the network's roster, so the recovery needs `--roster`.
