@@ -368,6 +368,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A merge damaged the registry if both copies had admitted one key](merge-damages-registry.md)
 - [A merge dropped a revocation if the restored host had given the desk a new key](merge-drops-revocation-after-new-key.md)
 - [A key whose revocation was merged became a member again](merge-keeps-revoked-join.md)
+- [A desk that was only away demanded a merge, which shut out all newer members](merge-of-ancestor-shuts-out-members.md)
 - [Merges restored retired keys, and dropped settings silently](merges-restore-retired-keys.md)
 - [A neighbor's wrong clock dated a desk's log in the future](minority-time-dates-log-in-future.md)
 - [A neighbor's old clock reordered a channel](minority-time-reorders-channel.md)
@@ -437,6 +438,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A cancelled pending key hid a revocation while the service was down](pending-key-hides-revocation.md)
 - [While a retraction was pending, every repeat was sent](pending-retraction-is-not-final.md)
 - [A thief who kept a roster pending blocked the new signing key](pending-roster-blocks-new-signing-key.md)
+- [A new epoch lost an accepted tip without a gap if the newest roster had fewer relays](pending-roster-hides-loss.md)
 - [With a pending roster, `revoke` exited with 0 in a minority partition](pending-roster-hides-minority.md)
 - [A token with only `curate` could read a tip by pinning it](pinning-shows-payload.md)
 - [The web inbox could not list about 780 large pins](pins-exceed-an-envelope.md)
@@ -548,6 +550,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A restarted desk waited for tokens behind desks that had some](restarted-desk-waits-for-tokens.md)
 - [A relay with a lost host's longer roster serves a revoked desk at each restart](restarted-relay-serves-revoked-desk.md)
 - [Revoked relays that started after a restoration confirmed the backup](restarted-relays-confirm-backup.md)
+- [A restoration showed a member as revoked, and `rotate` left its key valid](restore-marks-member-revoked.md)
 - [A backup that was copied over a new `init` revived its cancelled invitations](restore-over-init-revives-invitations.md)
 - [The documented restoration invited a revoked desk again](restore-reinvites-revoked-desk.md)
 - [A restored backup took refused relays for the network](restored-backup-follows-revoked-relays.md)
