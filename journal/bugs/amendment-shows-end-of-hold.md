@@ -9,4 +9,7 @@ An amendment shares the draw of its author's pending anonymous tip or amendment,
 
 **Tests.** `TestAmendmentOrAnswerDoesNotLeaveWithAnotherTip` and `TestRetractionLeavesWithItsDeferredTip`.
 
-**Cost.** If several answers to one asker wait together, the first comes sooner after the return than a single one would.
+**Cost.** If several answers to one asker wait together, the first comes sooner after the return than a single one would. Nobody else can tell that those replies share a desk.
+
+**A second outage separated a deferred tip from its retraction.** Another independent test found that, with a pause of 5 s. The tip kept its running deferral, and the retraction, which had none of its own, got a new one.
+A successor or an amendment now takes the running deferral that it awaits. The test is `TestSecondOutageDoesNotSeparateADeferredTipFromWhatAwaitsIt`.

@@ -9,7 +9,7 @@ The channel answered that the directories had no record of its last tip, which w
 
 **Invariant.** A stored tip is sent until the chain gives its verdict.
 
-**Fix.** That check fails no tip any more. The directories list a pending successor, or set it aside as an orphan until it fails. Its channel answers busy meanwhile, so it takes no tip that may be unlistable.
+**Fix.** That check fails no tip any more. The directories list a pending successor, or set it aside as an orphan until it fails. Its channel answers busy meanwhile, so it takes no tip that may be unlistable. The node is ready all the same.
 
 **Test.** `TestRestartAfterAVoidListingFailsNoSuccessorOfAValidOne`.
 

@@ -174,3 +174,19 @@ func TestCancellationReleasesNoAmendmentThatMayHaveLeft(t *testing.T) {
 		t.Errorf("cancelling the tip gave %v", err)
 	}
 }
+
+func TestSecondOutageDoesNotSeparateADeferredTipFromWhatAwaitsIt(t *testing.T) {
+	f := newLongLivedFixture(t)
+	for range 8 {
+		f.round = 0
+		f.resetNetwork()
+		deferred := f.submit("a")
+		f.restart()
+		f.runWithCheckpoints(2 * decisionRound)
+		successor, retraction := f.submit("a"), f.submitFrame(message.FrameKindRetraction, deferred)
+		outages["partition"](f, f.round+10)
+		if delays := f.measureDeferral(deferred, successor, retraction); delays[0] > decisionRound && slices.Max(delays)-delays[0] > decisionRound {
+			t.Fatalf("the tip, its successor and its retraction waited for %v s", delays)
+		}
+	}
+}

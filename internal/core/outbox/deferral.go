@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
 
@@ -67,17 +68,39 @@ func (outbox *Outbox) recordStall() {
 
 // drawDeferrals applies to a broadcast that has returned too, because the node may be about to learn that it was dropped.
 func (outbox *Outbox) drawDeferrals(now clock.Instant, isAfterOutage bool) {
-	shares := outbox.drawShares()
+	shares, running := outbox.drawShares(), outbox.listRunningDeferrals(now.Local)
 	for _, waiting := range outbox.entries {
 		hasWaited := waiting.isResumed || isAfterOutage && now.Network.Sub(waiting.SubmittedAt) > MinVisibleOutage
 		// A flapping link must not prolong a deferral for ever.
 		if waiting.isResumed = false; !hasWaited || waiting.isFinal() || !outbox.isAnonymous(waiting) || !outbox.canSend(waiting) || now.Local < waiting.deferral.until {
 			continue
 		}
+		if waiting.deferral = running[waiting]; waiting.deferral != (deferral{}) {
+			continue
+		}
 		// It follows the other waits, which are too regular to hide a return.
 		from, spread := max(now.Local, waiting.decideAt, waiting.deferredUntil), outbox.getDeferralSpread(now.Network, waiting)
 		waiting.deferral = deferral{until: from.Add(shares.getDelay(waiting.draw, spread)), latestAt: from.Add(spread)}
 	}
+}
+
+// listRunningDeferrals returns the latest deferral that each broadcast has or awaits. A further outage leaves that in
+// force, so a new draw for the successors or amendments would publish a tip hours before its retraction.
+func (outbox *Outbox) listRunningDeferrals(now clock.Local) map[*entry]deferral {
+	running, runningByTag := map[*entry]deferral{}, map[message.Tag]deferral{}
+	for _, e := range outbox.entries {
+		latest := runningByTag[e.Receipt.Tag]
+		if e.phase != phaseReturned && e.deferral.until > max(now, latest.until) {
+			latest = e.deferral
+		}
+		for _, id := range e.amendedIDs {
+			if amended := outbox.entriesByID[id]; running[amended].until > latest.until && !e.retracts(amended) {
+				latest = running[amended]
+			}
+		}
+		running[e], runningByTag[e.Receipt.Tag] = latest, latest
+	}
+	return running
 }
 
 // deferral is zero unless a broadcast has met an outage. It ends at until, which is at most latestAt.

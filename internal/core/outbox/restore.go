@@ -79,9 +79,9 @@ func (outbox *Outbox) extendSettlement(members *roster.Roster) {
 	}
 }
 
-// IsCheckingChannels reports whether the channels of the stored snapshot still answer busy.
+// IsCheckingChannels reports whether all channels of the stored snapshot still answer busy. An undecided one can do so for hours after that.
 func (outbox *Outbox) IsCheckingChannels() bool {
-	return slices.ContainsFunc(outbox.channels, outbox.isUnchecked)
+	return !outbox.check.isFinished && slices.ContainsFunc(outbox.channels, outbox.isUnchecked)
 }
 
 func (outbox *Outbox) isUnchecked(channel Channel) bool {

@@ -269,7 +269,9 @@ func TestRestartAfterAVoidListingFailsNoSuccessorOfAValidOne(t *testing.T) {
 	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
 	f.restart()
 	f.runWithCheckpoints(60)
-	f.assertState(pending[1], outbox.StatePending)
+	if f.assertState(pending[1], outbox.StatePending); f.IsCheckingChannels() {
+		t.Error("one undecided channel keeps the whole node from being ready")
+	}
 	f.assertAcceptedOnReturn(pending...)
 	f.assertContinuesAfter(pending[1])
 }
