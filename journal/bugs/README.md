@@ -21,6 +21,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`appoint` failed on a busy machine after one missed call](appoint-fails-on-one-missed-call.md)
 - [`appoint` just after a restart of all relays voided the whole history](appointment-after-a-restart-voids-history.md)
 - [During a pending roster, `appoint` did not say until when the service must run](appointment-omits-grant-time.md)
+- [Open: an appointment can pause acceptance for just over 3 s](appointment-pauses-acceptance.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
 - [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
 - [Open: a backlog on thin, lossy uplinks takes over 30 s to be accepted](backlog-on-lossy-uplinks.md)

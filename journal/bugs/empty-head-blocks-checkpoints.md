@@ -17,4 +17,5 @@ Those 44 runs tried a history of 100 hours, which has no effect, because the mes
 
 **Test.** `TestEmptyHeadOfAnAbandonedBranchBlocksNoCheckpoint`.
 
-**Later.** After [the report of forks](fork-loses-tip-without-a-gap.md) and other changes, the unchanged scenario passed 10 of 10 runs. Which change removed the gap was not traced.
+**Later.** After [the report of forks](fork-loses-tip-without-a-gap.md) and other changes, the unchanged scenario passed 10 of 10 runs. Which change made the gap rarer was not traced.
+It still showed in 1 of 41 further runs, so the scenario stays out of CI.

@@ -210,7 +210,7 @@ var senderOutages = []Scenario{
 		sender.Broadcast(single)
 		network.WaitUntilAccepted(minute, successor)
 	}},
-	{Name: "CellsLostAndDeskAwayFor100Hours", Spec: Spec{Relays: 9, Desks: 1, EditParameters: enableRenewal}, IsLong: true, Run: func(network *Network, nodes Group) {
+	{Name: "CellsLostAndDeskAwayFor100Hours", Spec: Spec{Relays: 9, Desks: 1, EditParameters: enableRenewal}, Run: func(network *Network, nodes Group) {
 		sender := nodes[9]
 		dropCells(sender)
 		tips := Tips{sender.Store(single), sender.Store(anonymous), sender.Store(anonymous)}
@@ -267,7 +267,7 @@ var shortRetentions = []Scenario{
 	{Name: "HistoryOf10Seconds", Spec: Spec{Relays: 20, History: 10 * second}, Run: func(_ *Network, nodes Group) {
 		nodes[1:4].Broadcast(single)
 	}},
-	{Name: "HistoryOf1MiB", Spec: Spec{Relays: 20, HistoryBytes: 1 << 20}, IsLong: true, Run: func(_ *Network, nodes Group) {
+	{Name: "HistoryOf1MiB", Spec: Spec{Relays: 20, HistoryBytes: 1 << 20}, Run: func(_ *Network, nodes Group) {
 		nodes[1:3].StartLoad(30, largeFeed)
 		time.Sleep(22 * second)
 	}},

@@ -24,7 +24,7 @@ var stepsOfAllClocks = []Scenario{
 		nodes[2].Store(anonymous)
 		nodes[3].Broadcast(single)
 	}},
-	{Name: "StepBackAfterARemoval", Spec: Spec{Relays: 6}, IsLong: true, Run: func(_ *Network, nodes Group) {
+	{Name: "StepBackAfterARemoval", Spec: Spec{Relays: 6}, Run: func(_ *Network, nodes Group) {
 		tip := nodes[1].Broadcast(single)
 		nodes.WaitForTips(deliveryTimeout, tip)
 		nodes.RestartAt(25 * hour)

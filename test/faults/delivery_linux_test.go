@@ -43,7 +43,7 @@ func TestAcceptedTipReachesEveryDesk(t *testing.T) {
 			network.Heal()
 			returning.Restart()
 		}},
-		{Name: "SuccessorOfARemovedTipAt18NewRelays", Spec: Spec{Relays: 7, HasOperator: true}, IsLong: true, Run: func(network *Network, nodes Group) {
+		{Name: "SuccessorOfARemovedTipAt18NewRelays", Spec: Spec{Relays: 7, HasOperator: true}, Run: func(network *Network, nodes Group) {
 			shortenHistory(network, 30*second)
 			nodes[0].Broadcast(feed)
 			nodes.WaitForRemoval(nodes[1].Broadcast(anonymous))
@@ -65,7 +65,7 @@ func TestAcceptedTipReachesEveryDesk(t *testing.T) {
 			nodes[:9].RestartAt(offset + 26*hour)
 			reader.Start()
 		}},
-		{Name: "TipsExpireDuringTheCatchUp", Spec: Spec{Relays: 8, Desks: 1}, IsLong: true, Run: func(_ *Network, nodes Group) {
+		{Name: "TipsExpireDuringTheCatchUp", Spec: Spec{Relays: 8, Desks: 1}, Run: func(_ *Network, nodes Group) {
 			nodes.RestartAt(networktest.GetNextHourOffset())
 			nodes[8].Stop()
 			broadcastInChannels(nodes[1:8], 300, 120, largeFeed)

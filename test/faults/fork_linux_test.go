@@ -11,7 +11,7 @@ import (
 // All relays are rolled back to before an accepted tip, and sign another branch. Its only holder returns after the floor has passed the fork.
 func TestTipOfAnAbandonedBranchIsListedAgainAndReported(t *testing.T) {
 	networktest.RunScenarios(t, []Scenario{
-		{Name: "HolderReturnsBelowTheFloor", Spec: Spec{Relays: 9, Desks: 1, History: 15 * second}, IsLong: true, Run: func(network *Network, nodes Group) {
+		{Name: "HolderReturnsBelowTheFloor", Spec: Spec{Relays: 9, Desks: 1, History: 15 * second}, Run: func(network *Network, nodes Group) {
 			relays, holder := nodes[:9], nodes[9]
 			Group{holder}.AllowNeedlessGaps()
 			holder.Broadcast(single)

@@ -118,7 +118,7 @@ func TestFaultIsNotMisattributed(t *testing.T) {
 
 // An operator's service that reaches a minority reports no revocation as done, and forms no second network from new relays.
 func TestServiceInAMinorityChangesNothing(t *testing.T) {
-	scenarios := []Scenario{{Name: "RevocationDuringAPendingRoster", Spec: Spec{Relays: 6, Desks: 1, HasOperator: true}, IsLong: true,
+	scenarios := []Scenario{{Name: "RevocationDuringAPendingRoster", Spec: Spec{Relays: 6, Desks: 1, HasOperator: true},
 		Run: func(network *Network, nodes Group) {
 			network.SetActivationDelay(25 * second)
 			network.Operator.Restart()

@@ -25,7 +25,7 @@ func TestDocumentedProceduresRestoreTheNetwork(t *testing.T) {
 		{Name: "BackupWithFourDirectories", Spec: spec, IsLong: true, Run: restoreBackup(4, false)},
 		{Name: "BackupWithAnotherDataDirectory", Spec: spec, IsLong: true, Run: restoreBackup(4, true)},
 		{Name: "DeskRefusesTheRoster", Spec: Spec{Relays: 7, Desks: 2, HasOperator: true}, IsLong: true, Run: mergeRefusingDesk},
-		{Name: "BreakInAtTheSingleDirectory", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(1)},
+		{Name: "BreakInAtTheSingleDirectory", Spec: spec, Run: undoPendingRosterOfAThief(1)},
 		{Name: "BreakInWithFourDirectories", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(4)},
 		{Name: "BreakInThatHasRevokedOneDirectory", Spec: Spec{Relays: 6, HasOperator: true}, IsLong: true, Run: readmitOneDirectory},
 		{Name: "BreakInThatHasReplacedAllRelays", Spec: Spec{Relays: 4, HasOperator: true}, Run: readmitAllRelays},

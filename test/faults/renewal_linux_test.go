@@ -45,7 +45,7 @@ func TestRenewedTipCountsOnce(t *testing.T) {
 			nodes.RestartAt(offset + 27*hour)
 			time.Sleep(15 * second)
 		}},
-		{Name: "SenderMissesTheDeliveryAndRestarts", Spec: Spec{Relays: 9, Desks: 1, History: hour, EditParameters: enableRenewal}, IsLong: true,
+		{Name: "SenderMissesTheDeliveryAndRestarts", Spec: Spec{Relays: 9, Desks: 1, History: hour, EditParameters: enableRenewal},
 			Run: func(network *Network, nodes Group) {
 				relays, sender, offset := nodes[:9], nodes[9], networktest.GetNextHourOffset()
 				nodes.RestartAt(offset)

@@ -51,7 +51,7 @@ func TestForkedRostersUndoNoRevocation(t *testing.T) {
 			nodes[6].Stop()
 			nodes[0].Broadcast(single)
 		}},
-		{Name: "PrimaryAndStandbyRevokeDifferentDesks", Spec: Spec{Relays: 5, Desks: 2, HasOperator: true}, IsLong: true, Run: func(network *Network, nodes Group) {
+		{Name: "PrimaryAndStandbyRevokeDifferentDesks", Spec: Spec{Relays: 5, Desks: 2, HasOperator: true}, Run: func(network *Network, nodes Group) {
 			nodes[0].Broadcast(single) // All relays then follow the chain, so that a new epoch needs no gap.
 			backup := network.BackUpState()
 			network.CutOff(network.Operator)

@@ -141,7 +141,7 @@ func restartInLargeNetwork(network *Network, nodes Group) {
 }
 
 func TestCompleteRequestIsBroadcast(t *testing.T) {
-	networktest.RunScenarios(t, []Scenario{{Name: "ConnectionClosedAmong1000Members", Spec: Spec{Relays: 13, IdleMembers: 1000}, IsLong: true,
+	networktest.RunScenarios(t, []Scenario{{Name: "ConnectionClosedAmong1000Members", Spec: Spec{Relays: 13, IdleMembers: 1000},
 		Run: func(network *Network, nodes Group) {
 			const tipCount = 8
 			network.AllowMessages(func(entry client.Entry) bool {

@@ -61,9 +61,9 @@ func TestPromisesHoldThroughAFaultyUpgrade(t *testing.T) {
 				network.WaitUntil(2*minute, desk.Name+" has the tip", func() bool { return len(desk.ReadMessages()) == 1 })
 			})
 		}},
-		{Name: "FullDiskWith400Records", Spec: spec, IsLong: true, Run: upgradeOnFullDisk(400, 0)},
-		{Name: "FullDiskWith12PendingTips", Spec: spec, IsLong: true, Run: upgradeOnFullDisk(0, 12)},
-		{Name: "DeskIsRestoredToBeforeTheUpgrade", Spec: spec, IsLong: true, Run: func(network *Network, nodes Group) {
+		{Name: "FullDiskWith400Records", Spec: spec, Run: upgradeOnFullDisk(400, 0)},
+		{Name: "FullDiskWith12PendingTips", Spec: spec, Run: upgradeOnFullDisk(0, 12)},
+		{Name: "DeskIsRestoredToBeforeTheUpgrade", Spec: spec, Run: func(network *Network, nodes Group) {
 			sender, reader, others := nodes[4], nodes[5], append(Group{network.Operator}, nodes[:4]...)
 			sender.Run("send", "--public", "--channel", feed.Channel, "tip of the earlier release")
 			time.Sleep(completionDelay)
