@@ -6,7 +6,7 @@
 Those 8 MiB had lower positions than every later tip, so they were requested first, although none could be delivered before the rest of its feed. That rest then took all 4,096 slots of the backlog, in the order of positions.
 
 **Fix.** All missing tips of a channel have one priority, by their total size: up to 256 KiB, up to 1 MiB, or more. New tips that need no history come first, then the three classes, each in the order of positions.
-The last class follows the offers, so the desk stops downloading successors once 256 wait for it. Its last 512 tips are urgent.
+The last class follows the offers, so the desk stops downloading successors once 256 wait for it. Its last 512 missing tips are urgent.
 
 A desk with 10 Mbit/s that returns to 12 equal feeds at the peak rate is the opposite case: there the longest wait counts. The table has that wait, which was 19 to 22 s before in 12 runs. All runs shared a loaded machine.
 

@@ -170,7 +170,7 @@ func TestPredecessorsOfSimilarChannelsAreFetchedByPosition(t *testing.T) {
 	first, second := d.newChannel(), d.newChannel()
 	var missed []*message.Message
 	var expected []message.Fingerprint
-	for range 300 {
+	for range 600 {
 		missed = append(missed, first.Sign(hour, payload), second.Sign(hour, payload))
 		expected = append(expected, missed[len(missed)-2].Fingerprint(), missed[len(missed)-1].Fingerprint())
 	}
@@ -181,7 +181,7 @@ func TestPredecessorsOfSimilarChannelsAreFetchedByPosition(t *testing.T) {
 	d.run(time.Second)
 	missing := append(d.listMissing(inbox.PriorityUrgent), d.listMissing(inbox.PriorityBacklog)...)
 	if !slices.Equal(slices.DeleteFunc(missing, func(listed message.Fingerprint) bool { return !slices.Contains(expected, listed) }), expected) {
-		t.Error("the 600 predecessors are not requested in the order of their positions")
+		t.Error("the 1,200 predecessors are not requested in the order of their positions")
 	}
 
 	var successors []*message.Message
@@ -194,9 +194,9 @@ func TestPredecessorsOfSimilarChannelsAreFetchedByPosition(t *testing.T) {
 		t.Errorf("%d further successors precede the backlog, and DiscardsNewSuccessors is %t; expected 0 and true", count, d.DiscardsNewSuccessors())
 	}
 
-	d.add(missed[:len(missed)-1]...)
-	if d.tick(); d.listMissing(inbox.PriorityUrgent)[0] != expected[len(expected)-1] {
-		t.Error("the first channel's new messages precede the last predecessor of the second")
+	d.add(slices.Delete(missed, 1, 2)...)
+	if d.tick(); d.listMissing(inbox.PriorityUrgent)[0] != expected[1] {
+		t.Error("the first channel's new messages precede the only missing predecessor of the second")
 	}
 }
 

@@ -95,7 +95,7 @@ func (inbox *Inbox) ListMissing(priority Priority, span chain.Range) iter.Seq[me
 			return true
 		}
 		if yieldQueue(priority, false) && priority == PriorityUrgent && yieldQueue(prioritySmallTrace, false) && yieldQueue(priorityMediumTrace, false) &&
-			(inbox.slots.queues[PriorityBacklog].count > maxUrgentBacklogCount || yieldQueue(PriorityBacklog, false)) {
+			(inbox.slots.queues[PriorityBacklog].count-len(inbox.slots.held) > maxUrgentBacklogCount || yieldQueue(PriorityBacklog, false)) {
 			yieldQueue(PriorityUrgent, true)
 		}
 	}

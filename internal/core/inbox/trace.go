@@ -12,7 +12,7 @@ const (
 	maxSmallTraceSize  = 256 << 10
 	maxMediumTraceSize = 1 << 20
 	maxBacklogCount    = 4096
-	// The last maxUrgentBacklogCount are urgent, or the last channel would wait until all others have caught up.
+	// The last maxUrgentBacklogCount that are not held are urgent, or the last channel would wait until all others have caught up.
 	maxUrgentBacklogCount = 512
 	// The backlog follows the offers. From maxHeldAheadCount held bodies on, it takes the place of the successors that await it.
 	maxHeldAheadCount = 256
