@@ -101,7 +101,7 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 | The simulated operator needs two directories' hash of the index | It has the rule of `cutAtReplicated`. Where the command fails and advises `--rebuild-index`, it rebuilds at once |
 | The open schedule of the lossy backlog permits late tips at desks with a budget | Weaker than needed: any number passed. It now permits under 10 deliveries. That one seed of 12 must show a bug that 5 of 36 have will often need new seeds |
 | A merged shape's test of `plan`, the tests of `replace` and of forks with many revocations, and four kept schedules' seeds | As strict or stricter, by reading |
-| The limit that [a fork can lose a tip without a gap](bugs/fork-loses-tip-without-a-gap.md) | Sound for rolled-back holders and replaced keys. It was not for directories that are appointed again, which is a known issue with an expected failure |
+| The limit that [a fork can lose a tip without a gap](bugs/fork-loses-tip-without-a-gap.md) | Sound for rolled-back holders and replaced keys. It was not for directories that are appointed again, which is now fixed |
 | The limit of needless gaps | Sound after a restart. After a fork, it shows only that some are unavoidable, but a gap that says "may" breaks no promise |
 | The limit that a new tip follows its predecessors | It follows from P3. The threat model now lists it as an exception to P1 |
 | The other known issues that left the README | Each has a fix and a test in its journal file, including all four long fault tests. This review did not run those |

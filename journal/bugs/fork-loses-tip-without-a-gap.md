@@ -21,6 +21,8 @@
 **Second fix.** At first, nodes took no conflict from a single directory of an earlier epoch, which can sign one alone. An independent test appointed that directory again after a fork, and the loss was silent.
 Such a conflict now counts, but causes at most two gaps, which end with that directory's term. A directory that has handed over to other keys is still refused: one corrupt directory suffices to forge its conflict, and a true one also needs a rollback of most relays.
 
+**Third fix.** An epoch also dropped an earlier one's keys if it appointed the same directories again, as a review found. Nodes now verify such a conflict with the present keys, which could forge one of the present epoch anyway (`TestConflictOfReappointedDirectoriesStaysValidBelowTheFloor`).
+
 **Tests.** `TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap`, `TestPeerThatIsAwayDuringTheReportOfAForkGetsOneGap`, `TestOnlyTwoSignedHeadersOfDifferentBranchesCauseAGap`, and on real processes `TestTipOfAnAbandonedBranchIsListedAgainAndReported`, which needs `-long`.
 
 **Cost.** Version 4 of the manifest, which grows by 2.5 KB and by 0.6 KB per stall, up to 64. An extension field of the frame. The gap has no start, and the holders record it too. After a real fork, any member with a header of each branch can cause that gap, even if no tip was lost.
@@ -35,8 +37,5 @@ Such a conflict now counts, but causes at most two gaps, which end with that dir
 No node keeps enough of the chain below the floor to compare an arbitrary head with it. Only the directories' index could, which is the second option above.
 By reading, a report whose head lies in the future also hides those of a second fork in the same epoch until that date. That takes a forging quorum, or two forks and a step back of network time.
 `TestHolderThatReturnsBelowTheFloorAfter64StallsCausesAGap` is expected to fail.
-
-An epoch also drops the keys of an earlier one if it appoints the same directories, which keep their keys. Their conflict is then no easier to forge than one of the present epoch, so the argument above does not cover that case, as a review found.
-Nodes could verify an earlier epoch's conflict with the present keys. That has not been tried. `TestConflictOfReappointedDirectoriesStaysValidBelowTheFloor` is expected to fail.
 
 **Measured.** `radio-desks.toml` with 150 peers and the seeds 1 to 3 has no fork, and gave the same deliveries, latencies and bytes per payload byte before and after the first fix.

@@ -3,7 +3,6 @@ package chain_test
 import (
 	"bytes"
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/propertytest"
 )
 
@@ -112,12 +110,13 @@ func TestConflictOfReappointedDirectoriesStaysValidBelowTheFloor(t *testing.T) {
 	if !second.VerifyConflict(network, &conflict) {
 		t.Fatal("the second epoch refuses the conflict of the first")
 	}
-	third := signEpoch(t, second, chain.Header{Epoch: 2, Listed: chain.Range{First: 3, End: 3}, ReplicatedEnd: 3, Floor: 2}, 0, 1, 2, 3)
-	var violation error
-	if !third.VerifyConflict(network, &conflict) {
-		violation = errors.New("the third epoch refuses a conflict that its own directories have signed")
+	base := chain.Header{Epoch: 2, Listed: chain.Range{First: 3, End: 3}, ReplicatedEnd: 3, Floor: 2}
+	if !signEpoch(t, second, base, 0, 1, 2, 3).VerifyConflict(network, &conflict) {
+		t.Error("the third epoch refuses a conflict that its own directories have signed")
 	}
-	knownbug.ExpectFailure(t, "fork-loses-tip-without-a-gap", violation)
+	if signEpoch(t, second, base, 0, 1, 4, 5).VerifyConflict(network, &conflict) {
+		t.Error("the third epoch takes a conflict that a retired key has signed")
+	}
 }
 
 func TestEpochRefusesSetsThatOneDirectoryCanFork(t *testing.T) {

@@ -1,10 +1,6 @@
 package chain
 
-import (
-	"slices"
-
-	"treecast/internal/format/keys"
-)
+import "treecast/internal/format/keys"
 
 // Conflict is two headers of one epoch that no chain has both of. It proves that the directories have signed two branches.
 type Conflict struct {
@@ -38,14 +34,17 @@ func canPrecede(earlier, later *Checkpoint) bool {
 }
 
 // VerifyConflict reports whether the directories of the epoch or of an earlier one have signed both headers, and these contradict
-// each other. Their keys retire as in SignEpoch, and that of a single directory with its handover, unless it is the present one.
+// each other. Their keys retire as in SignEpoch, and that of a single directory with its handover, unless they are the present ones.
 func (epoch *Epoch) VerifyConflict(network keys.NetworkID, conflict *Conflict) bool {
 	abandoned, rival := conflict.Abandoned.ToCheckpoint(), conflict.Rival.ToCheckpoint()
-	if terms := epoch.ListTermsFrom(abandoned.Epoch); len(terms) > 1 && terms[1].Start.isHandover() && !slices.Equal(terms[0].Directories, epoch.GetTerm().Directories) {
+	term := epoch.FindTerm(abandoned.Epoch)
+	if term.ID == 0 {
 		return false
 	}
-	return epoch.FindTerm(abandoned.Epoch).ID > 0 && abandoned.Contradicts(rival) &&
-		epoch.verifyQuorum(network, abandoned) == nil && epoch.verifyQuorum(network, rival) == nil
+	if terms := epoch.ListTermsFrom(term.ID); len(term.Directories) == 0 || len(terms) > 1 && terms[1].Start.isHandover() {
+		term = epoch.GetTerm()
+	}
+	return abandoned.Contradicts(rival) && term.verifyQuorum(network, abandoned) == nil && term.verifyQuorum(network, rival) == nil
 }
 
 // ContinuesHistory reports whether header follows the listings of previous, and no others.

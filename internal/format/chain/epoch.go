@@ -310,7 +310,14 @@ func (epoch *Epoch) verifyQuorum(network keys.NetworkID, checkpoint *Checkpoint)
 	if verified := checkpoint.verifiedEpoch.Load(); verified != nil && *verified == epoch.hash {
 		return nil
 	}
-	term := epoch.FindTerm(checkpoint.Epoch)
+	if err := epoch.FindTerm(checkpoint.Epoch).verifyQuorum(network, checkpoint); err != nil {
+		return err
+	}
+	checkpoint.verifiedEpoch.Store(&epoch.hash)
+	return nil
+}
+
+func (term Term) verifyQuorum(network keys.NetworkID, checkpoint *Checkpoint) error {
 	if len(checkpoint.Signatures) != term.GetQuorum() {
 		return fmt.Errorf("checkpoint %d has %d signatures; expected %d", checkpoint.Height, len(checkpoint.Signatures), term.GetQuorum())
 	}
@@ -324,9 +331,5 @@ func (epoch *Epoch) verifyQuorum(network keys.NetworkID, checkpoint *Checkpoint)
 	if !verifyClaims(claims...) {
 		return fmt.Errorf("checkpoint %d has an invalid signature", checkpoint.Height)
 	}
-	if err := checkpoint.Validate(); err != nil {
-		return err
-	}
-	checkpoint.verifiedEpoch.Store(&epoch.hash)
-	return nil
+	return checkpoint.Validate()
 }
