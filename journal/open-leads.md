@@ -17,6 +17,13 @@ From reading, unless a run is named:
 - `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
 - While a node changes to a new epoch, it takes honest neighbors' heads for useless. It may then count as current with a head that is up to 32 heights old.
 
+## From a review of the fixes
+
+From reading:
+
+- An old epoch's conflict is verified with the present directories by their indexes. It may be refused if its signers stay but change their indexes.
+- `appoint` ignores the relays of a roster that a restored registry has never seen, and may then rule out a loss too early.
+
 ## Not run
 
 Spare links among over 80 nodes; the systemd units; Safari; the web inbox among 1,000 members; and hours that close by themselves.

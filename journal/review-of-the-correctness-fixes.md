@@ -104,4 +104,7 @@ Five further reviews read the tests that changed after fcd22ce9, and those of th
 | The limit that [a fork can lose a tip without a gap](bugs/fork-loses-tip-without-a-gap.md) | Sound for rolled-back holders and replaced keys. It was not for directories that are appointed again, which is now fixed |
 | The limit of needless gaps | Sound after a restart. After a fork, it shows only that some are unavoidable, but a gap that says "may" breaks no promise |
 | The limit that a new tip follows its predecessors | It follows from P3. The threat model now lists it as an exception to P1 |
+| The limit that a desk needs the service after 8 branches | Some bound is unavoidable, and 8 is a choice. It is a cost of a fix, and concerns only membership |
+| `TestHalfOfTheNewestRosterRulesOutNoLossUnderTheEarlierOne` lost the case of a roster that is not kept | Weaker, as the product is: a roster whose relay count the registry never recorded now counts for nothing. A new test covers the recorded counts |
+| The test of similar channels has 1,200 predecessors, and withholds an early one | Stricter |
 | The other known issues that left the README | Each has a fix and a test in its journal file, including all four long fault tests. This review did not run those |
