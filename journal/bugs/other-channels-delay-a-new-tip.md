@@ -5,7 +5,7 @@
 **Cause.** The test passed only if the desk's first heads listed no tip. Otherwise the last tips of eight large feeds counted as new, and the last 256 predecessors of [each](new-tips-wait-for-catch-up.md) as urgent.
 Those 8 MiB had lower positions than every later tip, so they were requested first, although none could be delivered before the rest of its feed. That rest then took all 4,096 slots of the backlog, in the order of positions.
 
-**Fix.** All missing tips of a channel have one priority, by their total size: up to 256 KiB, up to 1 MiB, or more. New tips that need no history come first, then the three classes, each in the order of positions.
+**Fix.** All missing tips of a channel have one priority, by their total size: up to 256 KiB, up to 2 MiB, or more. New tips that need no history come first, then the three classes, each in the order of positions.
 The last class follows the offers, so the desk stops downloading successors once 256 wait for it. Its last 512 missing tips are urgent.
 
 A desk with 10 Mbit/s that returns to 12 equal feeds at the peak rate is the opposite case: there the longest wait counts. The table has that wait, which was 19 to 22 s before in 12 runs. All runs shared a loaded machine.
@@ -20,5 +20,9 @@ A desk with 10 Mbit/s that returns to 12 equal feeds at the peak rate is the opp
 | The same, with an urgent end of the backlog | 20 to 23 s in 6 runs. Kept |
 
 **Tests.** `TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels`, in which the new tips followed 26 MB before, and `TestPredecessorsOfSimilarChannelsAreFetchedByPosition`.
+
+**A bug of this fix.** The second class first ended at 1 MiB. An independent test showed that a feed of 280 large tips then waited 45 s for four larger ones, against 10 s before.
+
+**Open.** A channel that lacks over 2 MiB still waits for the earlier tips of other such channels. The second attempt shows why the smallest cannot simply go first. `TestSmallerFeedPrecedesLargerOnes` checks 280 tips, and is expected to fail for 600.
 
 **Cost.** A desk that fetches a large channel's history declines offers sooner, and then gets other new tips with their listing.

@@ -1,6 +1,7 @@
 package inbox_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/knownbug"
 )
 
 // missHistory returns count messages that were listed and replicated while the desk was away.
@@ -162,6 +164,39 @@ func TestNewMessageDoesNotWaitForThePredecessorsOfLargerChannels(t *testing.T) {
 	if downloadedSize > 1<<20 {
 		t.Errorf("the new messages follow %d bytes; expected at most 1 MiB", downloadedSize)
 	}
+}
+
+// countRequestsBeforeFeed returns how many tips of four feeds with 800 missed ones precede the last of a feed with missedCount.
+func countRequestsBeforeFeed(t *testing.T, missedCount int) int {
+	d, payload := newDesk(t), strings.Repeat("x", 4096)
+	var successors []*message.Message
+	var last message.Fingerprint
+	for _, count := range []int{800, 800, 800, 800, missedCount} {
+		channel := d.newChannel()
+		missed := make([]*message.Message, count)
+		for index := range missed {
+			missed[index] = channel.Sign(hour, payload)
+		}
+		d.signer.List(d.now.Network, missed...)
+		d.signer.Replicate()
+		successors, last = append(successors, channel.Sign(hour, "new")), missed[count-1].Fingerprint()
+	}
+	d.list(successors...)
+	d.receive(d.signer.Checkpoints...)
+	d.run(time.Second)
+	return slices.Index(append(d.listMissing(inbox.PriorityUrgent), d.listMissing(inbox.PriorityBacklog)...), last) + 1 - missedCount
+}
+
+func TestSmallerFeedPrecedesLargerOnes(t *testing.T) {
+	t.Parallel()
+	if count := countRequestsBeforeFeed(t, 280); count != 0 {
+		t.Errorf("%d other tips precede a feed of 280; expected 0", count)
+	}
+	var violation error
+	if count := countRequestsBeforeFeed(t, 600); count > 1000 {
+		violation = fmt.Errorf("%d other tips precede a feed of 600", count)
+	}
+	knownbug.ExpectFailure(t, "other-channels-delay-a-new-tip", violation)
 }
 
 // One channel at a time would let the new messages of the first ones hold up the last.

@@ -10,7 +10,7 @@ import (
 // Within a class they are fetched by position, which keeps the longest wait short.
 const (
 	maxSmallTraceSize  = 256 << 10
-	maxMediumTraceSize = 1 << 20
+	maxMediumTraceSize = 2 << 20
 	maxBacklogCount    = 4096
 	// The last maxUrgentBacklogCount that are not held are urgent, or the last channel would wait until all others have caught up.
 	maxUrgentBacklogCount = 512
