@@ -24,6 +24,11 @@ From reading:
 - An old epoch's conflict is verified with the present directories by their indexes. It may be refused if its signers stay but change their indexes.
 - `appoint` ignores the relays of a roster that a restored registry has never seen, and may then rule out a loss too early.
 
+## From random schedules
+
+- Seed 7320096 reports three acceptances in a minority, 5.03 s after the cut, also at 3a421ae9. Invariant 4 holds, so they are true. It is not traced.
+- Seed 91000400 awaits a deferral of hours under flooding colluders, and its process was killed on a machine with 32 GiB. Its live heap grew steadily, probably with the simulated logs.
+
 ## Not run
 
 Spare links among over 80 nodes; the systemd units; Safari; the web inbox among 1,000 members; and hours that close by themselves.

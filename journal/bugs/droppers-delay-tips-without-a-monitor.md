@@ -8,4 +8,7 @@
 
 **When it happens.** Every roster of an operator has the operator's node, and any quorum of the directories elects a monitor. So colluders must begin to drop while no quorum runs, when no tip is accepted either.
 
-Expected failure: `TestDroppersDelayNoTipWithoutAMonitor`.
+**Offline relays do the same among six.** In `churn-without-a-monitor.toml`, 1 of the seeds 1 to 64 leaves a tip pending for over 20 minutes, both at 3a421ae9 and at 7a8d8afc.
+With a monitor, or without offline peers, all 64 runs end within 215 s. The retries' backoff is the likely reason for the length, and was not traced.
+
+Expected failures: `TestDroppersDelayNoTipWithoutAMonitor` and that open schedule.

@@ -24,7 +24,9 @@ All 27 of those mutations were run again at commit 4d81d95 or later, and none su
 
 At commit 7c4aec3, a test failed under 61 of all 62 mutations. `exclusion-reset` timed out on a loaded machine, but its schedule failed under `-schedules`.
 Later, the schedules of `time-proof`, `chained-drain`, `extended-drain` and `retry-series` had drifted again. Among the seeds from 4 on, the first that failed under each mutation was 4, 6, 10 and 12.
-The last schedule took 33 instead, because the real code needs nearly its whole drain limit with 12. All [ten listed schedules](../../docs/fault-testing.md#mutations) then failed under their mutation, and passed without it.
+The last schedule took 33 instead, because the real code needs nearly its whole drain limit with 12. All ten then failed under their mutation, and passed without it.
+The next change of the core made seed 33 fail on the real code, by [an open bug](droppers-delay-tips-without-a-monitor.md). That seed is now an open schedule.
+The kept one has its first seed again, which passes under the mutation, so only a unit test guards `retry-series`.
 
 The other 20 schedules were not run under a mutation. The fixes of four now have one, `queue-rounds`, `unused-roster` or `renewal`, which a unit test catches.
 Nine, the `schedule-*` files, name no fix, and seven have no mutation of their own.
