@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/rostertest"
 )
@@ -53,6 +54,22 @@ func TestHalfOfASampleRulesOutNoLoss(t *testing.T) {
 	for runningCount, expected := range map[int]bool{sampleSize / 2: false, sampleSize * 6 / 10: false, sampleSize * 2 / 3: true} {
 		if actual := newFollowerSurvey(members, sampleSize, runningCount).hasHalfFollowedSince(0, members.RelayCount()); actual != expected {
 			t.Errorf("with %d of %d relays, a loss is ruled out: %t; expected %t", runningCount, sampleSize, actual, expected)
+		}
+	}
+}
+
+func TestSkippedRosterMayHaveHadTheRevokedRelays(t *testing.T) {
+	network := rostertest.NewNetwork(t, 7, nil)
+	for skippedCount, expected := range map[uint64]int{0: 0, 1: 9, roster.RestorationSerialGap: 0} {
+		next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+			header.Serial, header.ActivationRound = network.Roster.Serial+1+skippedCount, network.Roster.ActivationRound+100
+			for index := range byte(2) {
+				members = append(members, roster.Member{Keys: keys.MemberPublic{Identity: keys.IdentityPublic{index}}, IsRevoked: true})
+			}
+			return members
+		})
+		if count := (RelayCounts{}).Add([]*roster.Roster{next, network.Roster}).FindMaxSince(next.GetActivation() - 1); count != expected {
+			t.Errorf("after %d skipped serials, the count is %d; expected %d", skippedCount, count, expected)
 		}
 	}
 }

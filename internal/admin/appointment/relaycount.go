@@ -23,8 +23,9 @@ type RelayCounts []RelayCount
 func (counts RelayCounts) Add(rosters []*roster.Roster) (kept RelayCounts) {
 	counts = slices.Clone(counts)
 	for index := 1; index < len(rosters); index++ {
-		if replaced, next := rosters[index], rosters[index-1]; replaced.RelayCount() > next.RelayCount() {
-			counts = append(counts, RelayCount{replaced.RelayCount(), next.GetActivation()})
+		next := rosters[index-1]
+		if count := countRelaysBefore(next, rosters[index]); count > next.RelayCount() {
+			counts = append(counts, RelayCount{count, next.GetActivation()})
 		}
 	}
 	slices.SortFunc(counts, func(a, b RelayCount) int { return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(b.Until, a.Until)) })
@@ -34,6 +35,21 @@ func (counts RelayCounts) Add(rosters []*roster.Roster) (kept RelayCounts) {
 		}
 	}
 	return kept
+}
+
+// countRelaysBefore bounds the relays of earlier, and of any unknown roster between it and next. Each member that was revoked meanwhile may have relayed.
+func countRelaysBefore(next, earlier *roster.Roster) (count int) {
+	if slices.Contains([]uint64{next.Serial - 1, next.Serial - 1 - roster.RestorationSerialGap, next.PreviousSerial}, earlier.Serial) {
+		return earlier.RelayCount()
+	}
+	for member := roster.Index(0); next.Contains(member) || earlier.Contains(member); member++ {
+		_, wasRelay := earlier.RelayRank(member)
+		_, isRelay := next.RelayRank(member)
+		if wasRelay || isRelay || next.Contains(member) && !next.IsActive(member) && (!earlier.Contains(member) || earlier.IsActive(member)) {
+			count++
+		}
+	}
+	return count
 }
 
 // FindMaxSince returns the largest Count that may have been in force after start, or 0.

@@ -139,9 +139,10 @@ func (operator *Operator) listEarlierRosters(newest *roster.Roster) []*roster.Ro
 	return slices.DeleteFunc(rosters, func(stored *roster.Roster) bool { return newest == nil || stored.Serial >= newest.Serial })
 }
 
-// addRelayCounts returns counts with the rosters that the directory node has stored before newest.
-func (operator *Operator) addRelayCounts(counts appointment.RelayCounts, newest *roster.Roster) appointment.RelayCounts {
-	return counts.Add(append([]*roster.Roster{newest}, operator.listEarlierRosters(newest)...))
+// addRelayCounts returns network.RelayCounts with the later rosters up to newest. The directory node may lack some of those that it covers.
+func (operator *Operator) addRelayCounts(network Network, newest *roster.Roster) appointment.RelayCounts {
+	earlier := slices.DeleteFunc(operator.listEarlierRosters(newest), func(stored *roster.Roster) bool { return stored.Serial < network.RelayCountsSerial })
+	return network.RelayCounts.Add(append([]*roster.Roster{newest}, earlier...))
 }
 
 // SurveyDirectories asks the relays, and so works without the service.
@@ -200,7 +201,7 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	}
 	return appointment.Appointment{
 		Roster: caller.Roster, Earlier: caller.Earlier, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
-		RelayCounts: operator.addRelayCounts(operator.loadedNetwork.Load().RelayCounts, caller.Roster), DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
+		RelayCounts: operator.addRelayCounts(*operator.loadedNetwork.Load(), caller.Roster), DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
 		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
 		ReportKeptKey: func(member roster.Index) {
 			if change.ReportKeptKey != nil {

@@ -165,7 +165,10 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
 		registry.RelayCount, registry.Listing.IsDue = relayCount, true
-		registry.RelayCounts = operator.addRelayCounts(registry.RelayCounts, signed)
+		// signed may never be written, so only its predecessor is sure to be stored at the next call.
+		if registry.RelayCounts = operator.addRelayCounts(registry.Network, signed); newest != nil {
+			registry.RelayCountsSerial = newest.Serial
+		}
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
 			registry.FirstSkippedSerial, registry.HeldGenerations, registry.NewlySetNames = 0, nil, nil
 		}

@@ -66,6 +66,8 @@ type Network struct {
 	RelayCount int `json:"relay_count,omitempty"`
 	// RelayCounts are those of the earlier rosters, of which the directory node keeps only the last.
 	RelayCounts appointment.RelayCounts `json:"relay_counts,omitempty"`
+	// RelayCountsSerial is that of a roster before which RelayCounts is complete.
+	RelayCountsSerial uint64 `json:"relay_counts_serial,omitempty"`
 	// NeedsRoster: a roster is due even if its content is unchanged. Its serial shows an
 	// earlier copy of the registry that it lacks a change, such as a cancelled invitation.
 	NeedsRoster bool `json:"needs_roster,omitempty"`

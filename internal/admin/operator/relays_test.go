@@ -2,11 +2,15 @@ package operator
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"treecast/internal/admin/appointment"
+	"treecast/internal/admin/rotation"
+	"treecast/internal/host/config"
+	"treecast/internal/host/store"
 )
 
 func TestRelayCannotForgeOutputOrHideItsExclusion(t *testing.T) {
@@ -36,5 +40,25 @@ func TestRegistryKeepsTheRelayCountsOfReplacedRostersAndCountsNoReader(t *testin
 	network, err := f.ReadNetwork()
 	if checkNoError(t, err); network.RelayCounts.FindMaxSince(activation-1) != 5 || network.RelayCounts.FindMaxSince(activation) != 0 {
 		t.Errorf("RelayCounts is %v; expected 5 relays until %d", network.RelayCounts, activation)
+	}
+}
+
+func TestAdoptedRosterThatTheNodeNeverStoresProlongsNoRelayCount(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	settings, err := config.Load(restored.GetNodeConfigFile())
+	first, findErr := restored.findNewestRoster()
+	checkNoError(t, errors.Join(err, findErr))
+	checkNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(first))
+	f.publishChange()
+	checkNoError(t, f.Revoke([]string{"0", "change"}))
+	adopted := f.publishRoster()
+	restored.recoverFrom(f)
+	next, err := restored.publish(time.Now().Add(time.Hour), 0, &rotation.Queue{}, skipListing)
+	checkNoError(t, err)
+	network, err := restored.ReadNetwork()
+	checkNoError(t, err)
+	if counts := restored.addRelayCounts(network, next); !slices.Equal(counts, appointment.RelayCounts{{Count: 6, Until: adopted.GetActivation()}}) {
+		t.Errorf("the counts are %v; expected 6 until %d", counts, adopted.GetActivation())
 	}
 }
