@@ -6,6 +6,9 @@
 
 **Cause.** The recovery applied the revocation to the name, and `rotate` checks no revoked name against the placeholders.
 
-**Fix.** While members lack their names, a recovery only cancels such a desk's invitations, and prints its name.
+**Fix.** While members lack their names, `rotate` refuses a desk without an index unless it was revoked after the recovery. That also covers a revocation before the backup, which a further independent test found.
+`recover` says that such a desk may be among the recovered members, and `identify` ends its revocation.
 
-**Test.** `TestRestorationRevokesNoDeskThatMayHaveReturned`.
+**Failed attempt.** The first fix only cancelled the desk's invitations. That test showed that an import then invited a revoked desk again.
+
+**Test.** `TestRestorationNeitherRotatesNorInvitesARevokedDeskThatMayHaveReturned`.

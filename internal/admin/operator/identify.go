@@ -141,16 +141,19 @@ func (operator *Operator) checkRevocationIsComplete(network Network, revoked, de
 }
 
 // checkKeyIsKnown returns an error if desk may be a member under a placeholder, whose key a rotation would leave valid.
-// For a revoked desk, checkRevocationIsComplete has reported that.
+// For a desk that was revoked since the recovery, checkRevocationIsComplete has reported that.
 func (registry *registry) checkKeyIsKnown(desk *Desk) error {
-	if desk.Entry != nil || desk.IsRevoked {
+	if desk.Entry != nil || desk.IsNewlyRevoked {
 		return nil
 	}
 	desks, err := registry.listDesks()
 	if unnamed := listUnnamedMembers(desks); len(unnamed) > 0 {
+		alternative := ". If the desk has never joined, use \"treecast operator invite --renew\""
+		if desk.IsRevoked {
+			alternative = "" // That command skips a revoked desk.
+		}
 		return fmt.Errorf("the desk %q may have a key that would stay valid: %d that joined since the backup have no name, such as %q. "+
-			"Name each with \"treecast operator identify INDEX NAME\". If the desk has never joined, use \"treecast operator invite --renew\"",
-			desk.Name, len(unnamed), unnamed[0].Name)
+			"Name each with \"treecast operator identify INDEX NAME\"%s", desk.Name, len(unnamed), unnamed[0].Name, alternative)
 	}
 	return err
 }

@@ -241,7 +241,6 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 	forked, _ := registry.Revocations.ListForked(other.Revocations)
 	// A roster whose branches are evicted is most likely an ancestor, which must not shut out all later members.
 	isComplete = isComplete || recovery.IsFork && registry.Revocations.MayCover(other.Header)
-	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {
 		secret := registry.getCancellationSecret(desk)
 		isListed := desk.Entry != nil && other.IsActive(desk.Index) && other.Member(desk.Index).Keys.Identity == desk.Entry.Keys.Identity
@@ -251,10 +250,6 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 		switch {
 		case isListed || desk.isDirectory():
 			continue
-		case isCancelled && desk.Entry == nil && hasUnnamedMembers:
-			// It may have returned as one of those, which only Identify can tell.
-			recovery.CancelledNames, desk.WasRevoked = append(recovery.CancelledNames, desk.Name), true
-			desk.cancelInvitations()
 		case isCancelled && !hasReturned:
 			if !desk.IsRevoked || desk.IsUnconfirmed {
 				recovery.ForkRevokedNames = append(recovery.ForkRevokedNames, desk.Name)

@@ -501,18 +501,29 @@ func TestMergeOfAnOldAncestorShutsOutNoMember(t *testing.T) {
 	}
 }
 
-func TestRestorationRevokesNoDeskThatMayHaveReturned(t *testing.T) {
+func TestRestorationNeitherRotatesNorInvitesARevokedDeskThatMayHaveReturned(t *testing.T) {
 	f := newFixture(t)
-	f.invite("North", time.Hour)
-	restored := f.restoreBackup()
-	checkNoError(t, f.Revoke([]string{"North"}))
-	f.joinAndCheckIn(f.rotate("North"))
+	list := []Invitee{{Name: "early"}, {Name: "late"}, {Name: "expelled"}}
+	_, err := f.InviteList(list, time.Hour, false)
+	checkNoError(t, errors.Join(err, f.Revoke([]string{"early"})))
 	f.publishRoster()
-	if recovery := restored.recoverFrom(f); len(recovery.ForkRevokedNames) > 0 {
-		t.Errorf("ForkRevokedNames is %q; expected none", recovery.ForkRevokedNames)
+	restored := f.restoreBackup()
+	checkNoError(t, f.Revoke([]string{"late", "expelled"}))
+	f.joinAndCheckIn(f.rotate("early"))
+	f.joinAndCheckIn(f.rotate("late"))
+	f.publishRoster()
+	restored.recoverFrom(f)
+	for index, name := range []string{"early", "late"} {
+		_, err := restored.Rotate(name, time.Hour)
+		checkError(t, err, "may have a key that would stay valid")
+		if named, err := restored.Identify(roster.Index(5+index), name); err != nil || !named.isMember() {
+			t.Fatalf("%s is %+v with the error %v; expected a member", name, named, err)
+		}
 	}
-	_, err := restored.Rotate("North", time.Hour)
-	checkError(t, err, "may have a key that would stay valid")
+	results, err := restored.InviteList(list, time.Hour, false)
+	if checkNoError(t, err); results[2].Invitation != nil {
+		t.Error("the import has invited the revoked desk")
+	}
 }
 
 func TestMergeRevokesADeskThatHasJoinedSinceTheBackup(t *testing.T) {

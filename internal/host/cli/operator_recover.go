@@ -139,7 +139,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 		"    \"treecast operator readmit\" restores the keys that this state has:", recovery.UnconfirmedNames)
 	printNames("The roster lists these desks, but this state has revoked them, so the next roster shuts them out.\n"+
 		"    If one has returned since its revocation, run \"treecast operator rotate\" for it again:", recovery.RevokedNames)
-	printNames("The roster revokes these desks, and so does the next one. To let one return, run \"treecast operator rotate\":", recovery.ForkRevokedNames)
+	printNames("The roster's signer has revoked these desks, and now this state does too. One that has returned since can be among\n"+
+		"    the recovered members, so identify those first. To let another return, run \"treecast operator rotate\":", recovery.ForkRevokedNames)
 	printNames("These members joined only at the other host, and are shut out because you have revoked a desk that may be one of them.\n"+
 		"    Name each with \"treecast operator identify\", and then run \"treecast operator readmit --all\":", recovery.SuspendedNames)
 	printNames("The roster has another key at the index of these desks, which may be another desk's.\n"+
@@ -153,7 +154,7 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	}
 	fmt.Println(`  - Compare "treecast operator list" and "parameters" with your changes since the backup,`)
 	fmt.Println("    and repeat any that is missing.")
-	if printNames("These desks may have been revoked, so their invitations are cancelled. Identify, revoke or invite each:", recovery.CancelledNames); !recovery.IsFork {
+	if printNames("These desks may have been revoked, so their invitations are cancelled. Revoke or invite each:", recovery.CancelledNames); !recovery.IsFork {
 		fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
 	}
 	fmt.Println(`  - No backup has a directory's database. If "treecast operator directories" shows your node as erased or stopped,`)
