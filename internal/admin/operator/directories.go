@@ -139,6 +139,13 @@ func (operator *Operator) listEarlierRosters(newest *roster.Roster) []*roster.Ro
 	return slices.DeleteFunc(rosters, func(stored *roster.Roster) bool { return newest == nil || stored.Serial >= newest.Serial })
 }
 
+// recordRelayCounts takes nil for newest before the first roster. signed may never be written, so only newest is sure to be stored at the next call.
+func (operator *Operator) recordRelayCounts(registry *registry, signed, newest *roster.Roster) {
+	if registry.RelayCounts = operator.addRelayCounts(registry.Network, signed); newest != nil {
+		registry.RelayCountsSerial = newest.Serial
+	}
+}
+
 // addRelayCounts returns network.RelayCounts with the later rosters up to newest. The directory node may lack some of those that it covers.
 func (operator *Operator) addRelayCounts(network Network, newest *roster.Roster) appointment.RelayCounts {
 	earlier := slices.DeleteFunc(operator.listEarlierRosters(newest), func(stored *roster.Roster) bool { return stored.Serial < network.RelayCountsSerial })

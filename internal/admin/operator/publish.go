@@ -165,10 +165,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
 		registry.RelayCount, registry.Listing.IsDue = relayCount, true
-		// signed may never be written, so only its predecessor is sure to be stored at the next call.
-		if registry.RelayCounts = operator.addRelayCounts(registry.Network, signed); newest != nil {
-			registry.RelayCountsSerial = newest.Serial
-		}
+		operator.recordRelayCounts(registry, signed, newest)
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
 			registry.FirstSkippedSerial, registry.HeldGenerations, registry.NewlySetNames = 0, nil, nil
 		}
