@@ -11,3 +11,6 @@
 **Test.** `TestBacklogOfAmendmentsThatExceedsTheDiskLeavesRoomForTheArchive`. On real processes, all 7 desks with 2 to 4 MB then caught up, in one run with corrections and in one without.
 
 **Cost.** Delivery pauses while the disk has no room for the reserve.
+
+**After an upgrade.** An earlier release's reserve has no room for the archive, and cannot grow on a full disk. A further independent test left 3 of 5 such desks full, because retention archived their whole expired log at once.
+While the reserve is short, it now archives and removes one segment at a time (`TestRetentionWithAShortReserveArchivesOneSegmentAtATime`). If even the first segment's amendments do not fit, the user must free space.

@@ -76,14 +76,22 @@ func (store *Store) SetArchiver(archiver Archiver) {
 // limitRemoval returns the part of start that the Archiver permits, and runs it for the rest without waiting.
 func (log *diskLog) limitRemoval(start inbox.Position) inbox.Position {
 	archive, first := &log.archive, log.Start()
+	archivableEnd := start
+	if start > first && log.isReserveShort() { // Each segment's removal then makes room for the amendments of the next.
+		log.mutex.Lock()
+		archivableEnd = min(start, log.root.segments[0].getEnd())
+		log.mutex.Unlock()
+	}
 	archive.mutex.Lock()
 	defer archive.mutex.Unlock()
 	if first = max(first, archive.archivedEnd); archive.archiver == nil || start <= first {
 		return start
 	}
-	if archiver := archive.archiver; !archive.isArchiving {
+	if archiver := archive.archiver; first >= archivableEnd {
+		log.hasDeferredRemoval = true
+	} else if !archive.isArchiving {
 		archive.isArchiving = true
-		log.goroutines.Go(func() { log.runArchiver(archiver, first, start) })
+		log.goroutines.Go(func() { log.runArchiver(archiver, first, archivableEnd) })
 	}
 	return first
 }

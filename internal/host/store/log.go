@@ -47,9 +47,11 @@ type diskLog struct {
 	waitBudget            waitBudget
 
 	// These belong to the maintenance goroutine.
-	isUsingReserve  bool
-	hasGarbage      bool
-	retiredKeyFiles []*keyFile
+	isUsingReserve bool
+	hasGarbage     bool
+	// hasDeferredRemoval: the Archiver gets further entries only after the present removal.
+	hasDeferredRemoval bool
+	retiredKeyFiles    []*keyFile
 
 	// reserveMutex keeps commits from taking the space that the reserve has released.
 	reserveMutex sync.Mutex

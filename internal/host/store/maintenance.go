@@ -25,6 +25,10 @@ func (log *diskLog) runMaintenance() {
 			log.saveHistory()
 		}
 		delay, interruption := retryInterval, signal(nil)
+		if log.hasDeferredRemoval {
+			log.hasDeferredRemoval = false
+			log.maintenanceSignal.send()
+		}
 		if err == nil {
 			delay, interruption = log.getProgressDelay(), log.maintenanceSignal
 		}

@@ -145,6 +145,43 @@ func TestBacklogOfAmendmentsThatExceedsTheDiskLeavesRoomForTheArchive(t *testing
 	}
 }
 
+// An earlier release's reserve has no room for the archive.
+func TestRetentionWithAShortReserveArchivesOneSegmentAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := quotaFileSystem{newMemoryFileSystem(), 8 << 20}
+		options := Options{RetentionAge: time.Hour, files: files}
+		store := openStore(t, testDirectory, options)
+		amendments := map[inbox.Position]Entry{}
+		for range 10 {
+			for range 10 {
+				amendment := newAmendment(t, int(store.Log().End()))
+				amendments[store.Log().End()] = Entry{Message: amendment}
+				store.Log().AppendMessage(amendment, 0)
+			}
+			appendMessages(store.Log(), 30, 4096)
+			advanceTime(5 * time.Minute)
+		}
+		requireNoError(t, store.Close())
+		files.modifyFile(store.log.getPath(reserveName), func(data []byte) []byte { return data[:2*reserveStepSize] })
+		requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
+		store = openStore(t, testDirectory, options)
+		defer func() { _ = store.Close() }()
+		store.SetArchiver(func(_ context.Context, first, end inbox.Position) ([]inbox.Position, error) {
+			var chunk []Entry
+			for position := first; position < end; position++ {
+				if amendment, exists := amendments[position]; exists {
+					chunk = append(chunk, amendment)
+				}
+			}
+			store.WriteChunk(ChunkNumber(first), chunk)
+			return nil, nil
+		})
+		allowRetention(store.Log(), clock.Network(2*time.Hour))
+		advanceTime(2 * time.Minute)
+		requireEqual(t, "Start", store.Log().Start(), store.Log().End())
+	})
+}
+
 // openArchivingStore returns a store whose archive gets amendmentCount amendments from a full disk's log, which has those and 1,500 other messages.
 func openArchivingStore(t *testing.T, files quotaFileSystem, amendmentCount int) *Store {
 	store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})

@@ -104,6 +104,14 @@ func (log *diskLog) getArchiveReserveSize(batch []logEntry) int64 {
 	return min(size, maxArchiveReserveSize)
 }
 
+// isReserveShort holds after an upgrade on a full disk, for example.
+func (log *diskLog) isReserveShort() bool {
+	size := log.getRequiredReserveSize(nil)
+	log.reserveFileMutex.Lock()
+	defer log.reserveFileMutex.Unlock()
+	return log.reserveSize < size
+}
+
 // growReserve ignores a failure, since commits report a full disk and the next call tries again.
 func (log *diskLog) growReserve() {
 	size := log.getRequiredReserveSize(nil)
