@@ -11,3 +11,5 @@
 **Test.** `TestOldBackupRevokesNoDeskThatHasReturned`.
 
 **Cost.** The node of such a backup refuses the network's roster, so the recovery needs `--roster`.
+
+**Second form.** That recovery still joined the two lists, which put the backup's branch back. A further independent test showed that a desk with a roster between the two then took the result for a fork. The recovery now takes the successor's list as it is, which the same test checks.

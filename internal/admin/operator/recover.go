@@ -343,7 +343,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 	if isAdopted {
 		err = errors.Join(err, registry.applyCancellations(newest, desks, &recovery))
 	}
-	registry.setRevocations(registry.Revocations.Merge(newest.Header))
+	registry.mergeRevocations(newest, isAdopted && !lacksRevocation)
 	registry.RestoredRevision = registry.Revision
 	registry.recordUnconfirmedInvitations(desks)
 	recovery.describeMembers(registry, desks)

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -82,6 +83,17 @@ func (network *Network) setRevocations(log roster.RevocationLog) {
 		}
 	}
 	network.Revocations = log
+}
+
+// mergeRevocations takes the log of a successor as it is if that has evicted the registry's branches. A join
+// would put one back, by which desks with a roster between the two would take the result for a fork.
+func (network *Network) mergeRevocations(newest *roster.Roster, isSuccessor bool) {
+	own := network.Revocations
+	if isSuccessor && !network.isStolen(newest) && !newest.Revocations.Covers(roster.Header{Serial: math.MaxUint64, Revocations: own}) &&
+		newest.Revocations.MayCover(roster.Header{Serial: math.MaxUint64, Revocations: own}) {
+		own = roster.RevocationLog{IsPresent: true, ReplacedEnd: own.ReplacedEnd}
+	}
+	network.setRevocations(own.Merge(newest.Header))
 }
 
 // includesRevocations reports whether the registry and newest together have the revocations of other, however old that is.

@@ -559,12 +559,25 @@ func TestOldBackupRevokesNoDeskThatHasReturned(t *testing.T) {
 	checkNoError(t, f.Revoke(names))
 	f.publishRoster()
 	restored := f.restoreBackup()
+	var later []*roster.Roster
 	for range roster.MaxRevocationBranchCount + 1 {
 		f.Operator = New(f.path)
 		f.joinAndCheckIn(f.rotate("0"))
-		f.publishRoster()
+		later = append(later, f.publishRoster())
 	}
-	if restored.recoverFrom(f); !restored.publishRoster().IsActive(1) {
+	for index := range names {
+		names[index] = f.invite(fmt.Sprint("later ", index), time.Hour).Name
+	}
+	checkNoError(t, f.Revoke(names))
+	f.publishRoster()
+	restored.recoverFrom(f)
+	next := restored.publishRoster()
+	if !next.IsActive(1) {
 		t.Error("the recovery has revoked the desk's new key")
+	}
+	for _, held := range later {
+		if err := held.CheckUpdate(next.Certificate()); err != nil && !errors.Is(err, roster.ErrRevocationsUnchecked) {
+			t.Errorf("a desk that was away since roster %d is stranded: %v", held.Serial, err)
+		}
 	}
 }
