@@ -2,11 +2,13 @@ package appointment
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -72,4 +74,24 @@ func TestSkippedRosterMayHaveHadTheRevokedRelays(t *testing.T) {
 			t.Errorf("after %d skipped serials, the count is %d; expected %d", skippedCount, count, expected)
 		}
 	}
+}
+
+func TestReadersThatWereRevokedSinceTheBackupCountAsNoRelays(t *testing.T) {
+	network := rostertest.NewNetwork(t, 9, func(_ *roster.Parameters, members []roster.Member) {
+		for index := range members[5:] {
+			members[5+index] = roster.Member{Keys: members[5+index].Keys}
+		}
+	})
+	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.Serial, header.ActivationRound = network.Roster.Serial+2, network.Roster.ActivationRound+100
+		for index := range members[5:] {
+			members[5+index].IsRevoked = true
+		}
+		return members
+	})
+	var violation error
+	if count := (RelayCounts{}).Add([]*roster.Roster{next, network.Roster}).FindMaxSince(next.GetActivation() - 1); count > 5 {
+		violation = fmt.Errorf("the count is %d; no roster has had over 5 relays", count)
+	}
+	knownbug.ExpectFailure(t, "revoked-readers-cause-a-gap", violation)
 }
