@@ -332,6 +332,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A late tip expired during an absence, without a gap](late-tip-expires-without-gap.md)
 - [Each lookup postponed the erasure of earlier acceptances](later-lookup-postpones-erasure.md)
 - [A corrupt leader spent an honest tip's token](leader-spends-honest-token.md)
+- [Among 50,000 desks, leaves shed the tips of a shared cell in an idle network](leaves-shed-shared-cell.md)
 - [A list in capital letters invited revoked desks again](letter-case-reinvites-revoked-desk.md)
 - [Liars kept a restarted desk not ready for 40 s](liars-keep-desk-not-ready.md)
 - [Liars made senders spend their tokens without a flood](liars-make-senders-spend-tokens.md)

@@ -338,11 +338,11 @@ func (meter *Meter) followRate(rate float64) float64 {
 
 // SelectReleases returns the messages of a leaf's batch of cellCount cells that it
 // should release. All leaves rank messages alike, so those of one tree agree. A
-// shed message is a failed attempt, which its sender retries.
-func (meter *Meter) SelectReleases(round uint64, messages []*message.Message, cellCount, burstSize int) []*message.Message {
+// shed message is a failed attempt, which its sender retries. sharedVariance is that of relay.Release.
+func (meter *Meter) SelectReleases(round uint64, messages []*message.Message, cellCount, sharedVariance, burstSize int) []*message.Message {
 	count := float64(len(messages))
 	treeCount := count + (float64(cellCount)-count)/meter.leafCoverShare
-	attemptRate := computeLowerBound(count) / treeCount * meter.treesPerSecond
+	attemptRate := max(count-2*math.Sqrt(count+float64(sharedVariance)), 0) / treeCount * meter.treesPerSecond
 	limit := meter.capacity * float64(burstSize)
 	if len(messages) == 0 || attemptRate <= limit {
 		return messages

@@ -48,6 +48,8 @@ type Release struct {
 	// messages, and the other CellCount - len(Messages) cells were cover.
 	Messages  []*message.Message
 	CellCount int
+	// SharedVariance is what cells with several messages add to the variance of len(Messages), beyond that of a Poisson count.
+	SharedVariance int
 }
 
 // openBatches creates this node's batches of round. A slot that has already
@@ -177,6 +179,7 @@ func (relay *Relay) closeBatches(now clock.Instant, isMeasuring bool) []Release 
 			children = append(children, mixed.children...)
 			release.Messages = append(release.Messages, mixed.contents...)
 			release.CellCount += max(len(mixed.contents), 1)
+			release.SharedVariance += len(mixed.contents) * (len(mixed.contents) - 1)
 		}
 		if closed.layer == closed.generation.Parameters.Fanout.LayerCount() {
 			releases = append(releases, release)
