@@ -24,6 +24,11 @@ From reading:
 - An old epoch's conflict is verified with the present directories by their indexes. It may be refused if its signers stay but change their indexes.
 - `appoint` ignores the relays of a roster that a restored registry has never seen, and may then rule out a loss too early.
 
+## The leak search
+
+- `treecast-lab leaks` did not finish `leaks.toml` in 20 minutes on five loaded cores, or `leaks-conversations.toml` in 15. Their first runs had reached 1,609 and 1,022 simulated seconds, probably while they awaited deferred tips.
+  So no search has run since replies and amendments got their own draws.
+
 ## From random schedules
 
 - Seed 7320096 reports three acceptances in a minority, 5.03 s after the cut, also at 3a421ae9. Invariant 4 holds, so they are true. It is not traced.
