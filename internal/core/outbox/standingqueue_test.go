@@ -1,9 +1,13 @@
 package outbox_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
 )
 
 func TestStandingQueueIsRefusedOnlyUnderLoad(t *testing.T) {
@@ -23,6 +27,29 @@ func TestStandingQueueIsRefusedOnlyUnderLoad(t *testing.T) {
 		}
 		if f.fillQueue(inFeed) == 0 {
 			t.Error("the queue of anonymous broadcasts shows in a refusal of a public one")
+		}
+	}
+}
+
+func TestQueueInOneLaneCausesNoRefusalInTheOthers(t *testing.T) {
+	single, inChannel, inOtherChannel := outbox.Submission{Payload: tip}, outbox.Submission{Payload: tip, Channel: "a"}, outbox.Submission{Payload: tip, Channel: "b"}
+	for _, test := range []struct {
+		extraTreeRate uint8
+		queued, next  outbox.Submission
+		isRefused     bool
+	}{{7, inChannel, single, false}, {7, single, inChannel, false}, {7, inChannel, inOtherChannel, true}, {7, single, single, true}, {0, inChannel, single, true}} {
+		f := newFixture(t)
+		f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
+			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+			members[f.Self].ExtraTreeRate = test.extraTreeRate
+		}).Roster)
+		conditions := ready
+		conditions.IsLoaded = true
+		f.SetConditions(conditions)
+		f.submitMany(test.queued, 9)
+		_, err := f.Submit(f.getTime().Network.Add(6*time.Second), test.next)
+		if _, isBusy := errors.AsType[*outbox.BusyError](err); isBusy != test.isRefused || !isBusy && err != nil {
+			t.Errorf("the submission returned %v; expected %+v", err, test)
 		}
 	}
 }

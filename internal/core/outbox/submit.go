@@ -54,7 +54,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := cmp.Or(outbox.checkArrivalLimit(channel), outbox.checkCapacity(now, channel)); err != nil {
+	if err := cmp.Or(outbox.checkArrivalLimit(channel), outbox.checkCapacity(now, channel, submission)); err != nil {
 		return Receipt{}, err
 	}
 	if submission.Seed != nil && channel.Last.Sequence == 0 {
@@ -158,14 +158,14 @@ func (submission Submission) validateChannelOptions() error {
 }
 
 // checkCapacity returns a *BusyError if a new broadcast could not be sent in time.
-func (outbox *Outbox) checkCapacity(now clock.Network, channel Channel) error {
+func (outbox *Outbox) checkCapacity(now clock.Network, channel Channel, submission Submission) error {
 	var reason string
 	switch conditions, needsToken := outbox.conditions, outbox.conditions.areTokensRequired(); {
 	case !conditions.isReady():
 		return outbox.newUnreadyError(conditions.NotReadyReason)
 	case conditions.NoTreeReason != "" && !channel.IsPublic:
 		reason = conditions.NoTreeReason
-	case outbox.isQueueFull(channel.IsPublic), conditions.IsLoaded && !channel.IsPublic && outbox.hasStandingQueue(now):
+	case outbox.isQueueFull(channel.IsPublic), conditions.IsLoaded && !channel.IsPublic && outbox.hasStandingQueue(now, submission):
 		reason = "too many of this node's broadcasts are pending"
 	case !outbox.Inbox.HasPoolRoom(needsToken), channel.Last.Sequence > 0 && !outbox.Inbox.HasBufferRoom(needsToken):
 		reason = "too many of the network's broadcasts await the directories"
@@ -217,10 +217,16 @@ func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 }
 
 // hasStandingQueue reports whether the node's trees do not keep up with its submissions. Retries, and
-// broadcasts that wait for anything but a tree or a token, do not count.
-func (outbox *Outbox) hasStandingQueue(now clock.Network) bool {
+// broadcasts that wait for anything but a tree or a token, do not count. With several lanes, those that
+// fitsOffer confines to one count apart from the others, so that a refusal of one kind shows nothing of the other.
+func (outbox *Outbox) hasStandingQueue(now clock.Network, next Submission) bool {
+	hasOneLane := outbox.Roster.GetTreeRate(outbox.Self) == 1
+	isConfined := !next.IsUnlimited && (next.Channel != "" || next.IsLinked)
 	count, isOverdue := 0, false
 	for _, queued := range outbox.entries {
+		if !hasOneLane && queued.isInAnonymousChannel() != isConfined {
+			continue
+		}
 		if !queued.isFinal() && !queued.IsPublic && queued.burstCount == 0 && outbox.isSendable(queued) {
 			count, isOverdue = count+1, isOverdue || now.Sub(queued.SubmittedAt) > maxFirstBurstDelay
 		}
