@@ -25,6 +25,13 @@ A third compared the later fixes with the earlier ones, with one benchmark at a 
 | fcd22ce9 | 152, 155 and 179 µs | 1.14 to 1.25% | 23 MiB |
 | c646826f | 145, 151 and 152 µs | 1.23 to 1.25% | 23 MiB |
 
+A fourth did so at 200 tips/s only.
+
+| Commit | CPU per delivery at 200 tips/s | Largest PSS |
+|---|---|---|
+| 3a421ae9 | 127, 133 and 158 µs | 23 MiB |
+| e2e7e48b | 129, 133 and 145 µs | 23 MiB |
+
 ## Latency
 
 `treecast-lab sim scenarios/peak.toml --peers 1000`, with the scenario's seed. The simulation is deterministic, so each row is one result. Nothing was lost or late.

@@ -24,6 +24,16 @@ From reading:
 - An old epoch's conflict is verified with the present directories by their indexes. It may be refused if its signers stay but change their indexes.
 - `appoint` ignores the relays of a roster that a restored registry has never seen, and may then rule out a loss too early.
 
+## From the independent tests of the fixes after 3a421ae9
+
+From reading, unless a run is named:
+
+- After over 32 revocations since a backup, `recover` omitted the earliest invitees in one run, so an import may invite them again.
+- A relay that joins and becomes a reader within skipped rosters is not counted by `appoint`, which could hide a loss. The margin for samples of 128 relays has not run on processes.
+- After a crash, `shrinkReserve` may release space that uncounted amendments need.
+- A retraction from another desk left a deferred correction pending, in one run.
+- One run of `forward --watch '*'` stalled for about 110 s and missed its tip, on the old build and the new one. It did not recur.
+
 ## The leak search
 
 - `treecast-lab leaks` did not finish `leaks.toml` in 20 minutes on five loaded cores, or `leaks-conversations.toml` in 15. Their first runs had reached 1,609 and 1,022 simulated seconds, probably while they awaited deferred tips.
@@ -32,9 +42,11 @@ From reading:
 ## From random schedules
 
 - Seed 7320096 reports three acceptances in a minority, 5.03 s after the cut, also at 3a421ae9. Invariant 4 holds, so they are true. It is not traced.
+- Three more seeds break P5, and do so at 3a421ae9 too. None is traced, and none loses a tip. In 93000345 and 93000588, tips that have spread are answered 30 and 60 s after the last fault.
+  In 93000865, 33 tips of one desk are still pending 20 minutes after a burst on uplinks of 3 Mbit/s, and 26 of them never left it.
 - Seed 91000400 awaits a deferral of hours under flooding colluders, and its process was killed on a machine with 32 GiB. Its live heap grew steadily, probably with the simulated logs.
 
 ## Not run
 
 Spare links among over 80 nodes; the systemd units; Safari; the web inbox among 1,000 members; and hours that close by themselves.
-No independent test has run the fixes after db93a6b2, or those of the monitor, port mapping and the relays' record of cells.
+No independent test has run the fixes after 75520eae, the repeated offers of void tips, or the fixes of the monitor and the relays' record of cells.

@@ -77,6 +77,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Thirty messages a second made all nodes refuse tips](chosen-ids-fake-overload.md)
 - [A clean stop could store a tip as cancellable after it had left](clean-stop-stores-outdated-outbox.md)
 - [The Go client could not use a proxy that closes each connection](client-refuses-closing-proxy.md)
+- [The fault tests' clock patch could crash a process](clock-patch-crashes-test-process.md)
 - [After a backward step of the clock, a stamped repeat was denied or sent twice](clock-step-defeats-stamp.md)
 - [A step of a new desk's clock delayed its start](clock-step-delays-new-key.md)
 - [`DELETE` answered `pending_count: 0` while the whole channel was pending](close-reports-no-pending-after-restart.md)
@@ -406,6 +407,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Half of the previous release's claims of a removal did not count](old-relays-claims-miss-gap.md)
 - [A tip with a token of the previous key stayed pending for minutes](old-token-keeps-tip-pooled.md)
 - [A restored service made revoked relays forget their revocation](older-refusal-ends-revocation.md)
+- [One channel made a desk with a raised tree rate refuse its other tips](one-channel-blocks-idle-lanes.md)
 - [One gap or fork disabled checks for the rest of a run](one-gap-disables-checks.md)
 - [One liar gave all relays of a new network a gap](one-liar-outvotes-new-relays.md)
 - [One named sender in a tiny sample counted as a violation of P4](one-named-tip-violates-p4.md)
@@ -588,6 +590,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [256 revoked logins blocked `inbox` for a week](revoked-logins-block-inbox.md)
 - [Relays that were revoked while down formed their own network](revoked-majority-accepts-tips.md)
 - [A revoked majority accepts tips until it reaches the service](revoked-majority-without-service.md)
+- [Open: readers that were revoked since a backup can give every desk a gap](revoked-readers-cause-a-gap.md)
 - [A revoked desk could read through a relay with a full disk](revoked-reads-through-full-relay.md)
 - [One link to a revoked relay let a restored backup undo that revocation](revoked-relay-confirms-backup.md)
 - [`recover` trusted revoked relays if they were most of the backup's](revoked-relays-confirm-recovery.md)

@@ -20,7 +20,8 @@ const clockVariable = "NETWORKTEST_CLOCK_OFFSET"
 
 // RunTreecast is the command "treecast" for testscript.Main. It applies the node's clock offset.
 func RunTreecast() {
-	if offset, err := time.ParseDuration(os.Getenv(clockVariable)); err == nil {
+	// The patch crashes a thread that is within the replaced bytes, so a process without an offset gets none.
+	if offset, err := time.ParseDuration(os.Getenv(clockVariable)); err == nil && offset != 0 {
 		if err := patchClock(os.Getpid(), offset); err != nil {
 			log.Fatal(err)
 		}
