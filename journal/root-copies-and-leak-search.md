@@ -103,5 +103,5 @@ The first release held the later broadcasts of a channel for a random time. Ther
 At commit f9efa8b2, `scenarios/leaks.toml --seed 7101 --pairs 1` has none in 1,575 channels. Neither has `scenarios/anonymity/leaks-mixed-desks.toml`, which adds download budgets,
 tree rates and a corrupt monitor. Searches of that size miss even the [known leaks](../docs/threat-model.md), so they rule out only large ones.
 
-Since the deferral, those scenarios awaited deferred tips for hours, and a search had not finished after 20 minutes on five cores. The first two now end 120 s after the load, so they do not observe a deferred tip's release.
-At commit c66f2afc, `scenarios/leaks.toml --pairs 2` then took under 7 minutes on eight cores. It has one finding in 3,201 channels, of at least 0.003 bits. Its z without outages is 0, so it shows only that the sender was online.
+Since the deferral, those scenarios awaited deferred tips for hours, and a search had not finished after 20 minutes on five cores. `scenarios/anonymity/leaks-short-drain.toml` is `leaks.toml` with an end 120 s after the load, so it does not observe a deferred tip's release.
+At commit c66f2afc, it ran with `--pairs 2` in under 7 minutes on eight cores. It has one finding in 3,201 channels, of at least 0.003 bits. Its z without outages is 0, so it shows only that the sender was online.
