@@ -105,3 +105,4 @@ tree rates and a corrupt monitor. Searches of that size miss even the [known lea
 
 Since the deferral, those scenarios awaited deferred tips for hours, and a search had not finished after 20 minutes on five cores. `scenarios/anonymity/leaks-short-drain.toml` is `leaks.toml` with an end 120 s after the load, so it does not observe a deferred tip's release.
 At commit c66f2afc, it ran with `--pairs 2` in under 7 minutes on eight cores. It has one finding in 3,201 channels, of at least 0.003 bits. Its z without outages is 0, so it shows only that the sender was online.
+`leaks-conversations.toml --pairs 1` with the same end had no finding in 1,184 conversations and questions.
