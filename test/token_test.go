@@ -118,7 +118,6 @@ func TestInboxOfANamedTokenEndsWithIt(t *testing.T) {
 	tab.pressKeys("n")
 	tab.pasteDraft("from a named token")
 	tab.activateControl("#send")
-	tab.pressKeys("\t\r")
 	tab.waitForText("#outcomes", "Accepted.")
 	runAsHolder(t, desk, "token", "revoke", "reporter")
 	tab.waitForText("body", "This tab is not signed in")

@@ -689,6 +689,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A stolen signing key that kept publishing blocked the recovery](stolen-key-blocks-recovery.md)
 - [A listener on the port of a stopped tunnel could get the token](stopped-tunnel-reveals-token.md)
 - [Two messages left nodes catching up for a day](stored-gap-splits-network.md)
+- [A browser test cancelled its own tip now and then](stray-keys-cancel-test-tip.md)
 - [The event stream delivered nothing behind nginx](stream-buffered-by-nginx.md)
 - [A stream with a query showed a retracted tip without its status](stream-omits-retracted-status.md)
 - [A stream refused the parameter `lastEventId`](stream-refuses-last-event-id-parameter.md)
