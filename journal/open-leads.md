@@ -41,10 +41,6 @@ From reading, unless a run is named:
   In 93000865, 33 tips of one desk are still pending 20 minutes after a burst on uplinks of 3 Mbit/s, because the saturation kept it from being ready for 16 s. That counts as an outage, so it deferred them.
 - Seed 91000400 awaits a deferral of hours under flooding colluders, and its process was killed on a machine with 32 GiB. Its live heap grew steadily, probably with the simulated logs.
 
-## From the long fault tests
-
-- `995DesksStartAfterTheFirstRoster` failed on a machine with 8 cores, where desks timed out at the operator's service. It needs a larger machine, and has never passed.
-
 ## Not run
 
 Spare links among over 80 nodes; the systemd units; Safari; the web inbox among 1,000 members; and hours that close by themselves.

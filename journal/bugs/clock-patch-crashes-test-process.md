@@ -2,9 +2,12 @@
 
 **Found by** a run of all long fault tests. `operator invite` ended with SIGSEGV in the runtime's `sysmon` thread, once in about 1,100 scenarios.
 
-**Cause.** The harness replaces the start of the vDSO's `clock_gettime` in every process that it starts. The crash's address is one byte into that function, so the thread had run the first old instruction and continued in the new ones.
+**Cause.** The harness replaced the start of the vDSO's `clock_gettime`. The crash's address is one byte into that function, so the thread had run the first old instruction and continued in the new ones.
 The product does not have that code.
 
-**Fix, in part.** Only a process with a clock offset is patched, which few are. The race remains for those, and was too rare for a test.
+**Fix.** Code that a thread may be running is never replaced by other instructions. The new function takes the place of `clock_getres`, which Go does not call, and the runtime's pointer is set to it.
+Go does not export that variable, so the harness finds it by its value.
 
-**Rejected.** Pointing the runtime at a new function would be free of the race, but Go does not export that variable.
+**First attempt.** Patching only the processes with a clock offset made the crash rarer, but left it to the nodes whose clocks are stepped while they run.
+
+**Test.** `TestPatchClockDuringReads` patches 100 processes whose threads read the clock. It failed within a second before the fix.

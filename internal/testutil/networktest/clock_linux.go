@@ -1,6 +1,7 @@
 package networktest
 
 import (
+	"bufio"
 	"debug/elf"
 	"encoding/binary"
 	"errors"
@@ -20,7 +21,6 @@ const clockVariable = "NETWORKTEST_CLOCK_OFFSET"
 
 // RunTreecast is the command "treecast" for testscript.Main. It applies the node's clock offset.
 func RunTreecast() {
-	// The patch crashes a thread that is within the replaced bytes, so a process without an offset gets none.
 	if offset, err := time.ParseDuration(os.Getenv(clockVariable)); err == nil && offset != 0 {
 		if err := patchClock(os.Getpid(), offset); err != nil {
 			log.Fatal(err)
@@ -29,8 +29,8 @@ func RunTreecast() {
 	os.Exit(cli.Run(os.Args[1:]))
 }
 
-// patchClock shifts CLOCK_REALTIME for one process, by replacing clock_gettime in its private copy of
-// the vDSO. Go ignores LD_PRELOAD, and a time namespace does not cover that clock.
+// patchClock shifts CLOCK_REALTIME for one Go process. Go ignores LD_PRELOAD, and a time namespace does not cover that clock.
+// A thread may be within the vDSO's clock_gettime, so that code stays. The new code replaces clock_getres, which Go never calls.
 func patchClock(processID int, offset time.Duration) error {
 	process, err := procfs.NewProc(processID)
 	if err != nil {
@@ -52,15 +52,43 @@ func patchClock(processID int, offset time.Duration) error {
 		return err
 	}
 	symbols, err := library.DynamicSymbols()
-	symbolIndex := slices.IndexFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == "__vdso_clock_gettime" })
-	if symbolIndex < 0 {
-		return errors.Join(errors.New("the vDSO has no clock_gettime"), err)
+	addresses := map[string]uint64{}
+	for _, symbol := range symbols {
+		addresses[symbol.Name] = uint64(start) + symbol.Value
+	}
+	oldAddress, newAddress := addresses["__vdso_clock_gettime"], addresses["__vdso_clock_getres"]
+	if oldAddress == 0 || newAddress == 0 {
+		return errors.Join(errors.New("the vDSO lacks clock_gettime or clock_getres"), err)
 	}
 	// mov eax, SYS_clock_gettime; syscall; test edi, edi; jnz end; add qword [rsi], offset; end: ret
 	code := []byte{0xb8, 0xe4, 0, 0, 0, 0x0f, 0x05, 0x85, 0xff, 0x75, 0x07, 0x48, 0x81, 0x06}
 	code = append(binary.LittleEndian.AppendUint32(code, uint32(offset/time.Second)), 0xc3)
-	_, err = memory.WriteAt(code, start+int64(symbols[symbolIndex].Value))
-	return err
+	if _, err := memory.WriteAt(code, int64(newAddress)); err != nil {
+		return err
+	}
+	return replacePointer(memory, oldAddress, newAddress)
+}
+
+// replacePointer sets the runtime's unexported variable that holds oldAddress, or newAddress already, to newAddress.
+// The variable is in the section .noptrbss of this executable, which the process must be running too.
+func replacePointer(memory *os.File, oldAddress, newAddress uint64) error {
+	executable, err := elf.Open("/proc/self/exe")
+	if err != nil {
+		return err
+	}
+	defer executable.Close()
+	section := executable.Section(".noptrbss")
+	reader := bufio.NewReader(io.NewSectionReader(memory, int64(section.Addr), int64(section.Size)))
+	for address := section.Addr; ; address += 8 {
+		var value uint64
+		if err := binary.Read(reader, binary.LittleEndian, &value); err != nil {
+			return fmt.Errorf("finding the runtime's pointer to clock_gettime: %w", err)
+		}
+		if value == oldAddress || value == newAddress {
+			_, err := memory.WriteAt(binary.LittleEndian.AppendUint64(nil, newAddress), int64(address))
+			return err
+		}
+	}
 }
 
 // SetClockOffset steps the node's wall clock, now and for later starts, to offset from the host's.
