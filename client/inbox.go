@@ -12,16 +12,6 @@ type Credential struct {
 	ExpiresAt time.Time `json:"expires_at"`
 }
 
-// CreateInboxURL returns a link that opens the node's web inbox once, within two
-// minutes. It does not contain the API token.
-func (client *Client) CreateInboxURL(ctx context.Context) (string, error) {
-	code, err := client.fetchCredential(ctx, "/v1/login-codes", client.token)
-	if err != nil {
-		return "", err
-	}
-	return client.baseURL + "/#login=" + code.Token, nil
-}
-
 // CreateInboxSession returns a session token for the web inbox.
 func (client *Client) CreateInboxSession(ctx context.Context) (Credential, error) {
 	code, err := client.fetchCredential(ctx, "/v1/login-codes", client.token)

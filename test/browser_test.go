@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +22,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"treecast/internal/host/devnet"
+	"treecast/internal/host/envelope"
 )
 
 // requireBrowserVariable turns a missing browser from a skip into a failure.
@@ -47,6 +50,8 @@ type browser struct {
 	t                testing.TB
 	ctx              context.Context
 	profileDirectory string
+	// pageURL is that of the last openInbox.
+	pageURL string
 	// quit lets the browser write its profile, and waits until it has exited.
 	quit func()
 
@@ -89,7 +94,7 @@ func (tab *browser) recordEvent(event any) {
 	}
 }
 
-// checkRecordedEvents checks that there was no problem and no request outside origin.
+// checkRecordedEvents checks that there was no problem and no request outside origin and the page's file.
 func (tab *browser) checkRecordedEvents(origin string) {
 	tab.mutex.Lock()
 	defer tab.mutex.Unlock()
@@ -97,7 +102,7 @@ func (tab *browser) checkRecordedEvents(origin string) {
 		tab.t.Errorf("the page made %d requests and reported %q", len(tab.requestedURLs), tab.problems)
 	}
 	for _, url := range tab.requestedURLs {
-		if !strings.HasPrefix(url, origin+"/") {
+		if !strings.HasPrefix(url, origin+envelope.Path+"?") && !strings.HasPrefix(url, "data:") && url != tab.pageURL {
 			tab.t.Errorf("the page requested %s", url)
 		}
 	}
@@ -123,14 +128,20 @@ func evaluateScript[Result any](tab *browser, format string, arguments ...any) R
 	return runAction(tab, chromedp.Evaluate[Result](fmt.Sprintf(format, arguments...), chromedp.EvalAwaitPromise))
 }
 
-// openInbox follows the link that "treecast inbox" prints, and returns it.
-func (tab *browser) openInbox(node devnet.Node) string {
-	output, err := exec.Command("treecast", "inbox", "--no-browser", "--config", node.ConfigFile).Output()
-	checkNoError(tab.t, err)
-	link := strings.TrimSpace(string(output))
-	runAction(tab, chromedp.Navigate(link))
+// openInbox opens the file whose URL "treecast inbox --no-browser" prints.
+func (tab *browser) openInbox(node devnet.Node) {
+	tab.pageURL = runAsHolder(tab.t, node, "inbox", "--no-browser")
+	runAction(tab, chromedp.Navigate(tab.pageURL))
 	tab.waitForText("#feed-title", "All tips")
-	return link
+}
+
+// readSessionToken returns the one in the file of the last openInbox.
+func (tab *browser) readSessionToken() string {
+	pageURL, err := url.Parse(tab.pageURL)
+	checkNoError(tab.t, err)
+	page, err := os.ReadFile(pageURL.Path)
+	checkNoError(tab.t, err)
+	return string(regexp.MustCompile(`data-session="([^"]+)"`).FindSubmatch(page)[1])
 }
 
 // readTexts returns the text of each visible element that matches selector.

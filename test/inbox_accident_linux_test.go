@@ -5,9 +5,6 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
-	"os"
-	"os/exec"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -46,34 +43,21 @@ func (tab *browser) checkSecondClickIsIgnored(selector string) {
 }
 
 func TestInboxIgnoresTheSecondClickOnIrreversibleControls(t *testing.T) {
-	for _, source := range []string{"link", "file"} {
-		t.Run(source, func(t *testing.T) {
-			ctx := startParallelTest(t)
-			tab, desk := startBrowser(ctx, t), startCluster(ctx, t, 4).Nodes[3]
-			if source == "link" {
-				tab.openInbox(desk)
-			} else {
-				command := exec.CommandContext(ctx, "treecast", "inbox", "--config", desk.ConfigFile)
-				command.Env = append(os.Environ(), "HOME="+t.TempDir(), "BROWSER=true")
-				output, err := command.CombinedOutput()
-				checkNoError(t, err)
-				runAction(tab, chromedp.Navigate(string(regexp.MustCompile(`file://\S+`).Find(output))))
-				tab.waitForText("#feed-title", "All tips")
-			}
-			tab.toggleCheckbox("#accepts-replies")
-			tab.pasteDraft(conversationTip)
-			fillQueue(ctx, t, desk)
-			tab.activateControl("#send")
-			tab.checkSecondClickIsIgnored(".cancel-tip")
-			tab.checkSecondClickIsIgnored(".secret button:last-child")
-			tab.activateControl(".cancel-tip")
-			tab.waitForText("#outcomes", "Cancelled.")
-			tab.checkCount(".secret", 0)
-			tab.findReplies(string(client.NewSecret()))
-			tab.activateControl("#retract")
-			tab.checkSecondClickIsIgnored("#confirm-retraction")
-		})
-	}
+	ctx := startParallelTest(t)
+	tab, desk := startBrowser(ctx, t), startCluster(ctx, t, 4).Nodes[3]
+	tab.openInbox(desk)
+	tab.toggleCheckbox("#accepts-replies")
+	tab.pasteDraft(conversationTip)
+	fillQueue(ctx, t, desk)
+	tab.activateControl("#send")
+	tab.checkSecondClickIsIgnored(".cancel-tip")
+	tab.checkSecondClickIsIgnored(".secret button:last-child")
+	tab.activateControl(".cancel-tip")
+	tab.waitForText("#outcomes", "Cancelled.")
+	tab.checkCount(".secret", 0)
+	tab.findReplies(string(client.NewSecret()))
+	tab.activateControl("#retract")
+	tab.checkSecondClickIsIgnored("#confirm-retraction")
 }
 
 func TestInboxChecksTheSecretBeforeARetraction(t *testing.T) {

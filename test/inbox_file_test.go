@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"treecast/internal/host/envelope"
-	"treecast/internal/testutil/knownbug"
 )
 
 func TestInboxFromItsFileLoadsNothingFromAnotherListener(t *testing.T) {
@@ -80,10 +78,15 @@ func TestInboxFromItsFileLoadsNothingFromAnotherListener(t *testing.T) {
 	tab.waitForText("#signed-out", "not signed in")
 }
 
-func TestInboxFromItsLinkLoadsNothingFromAnotherListener(t *testing.T) {
+func TestInboxFromNoBrowserLoadsNothingFromAnotherListener(t *testing.T) {
 	ctx := startParallelTest(t)
 	tab, cluster := startBrowser(ctx, t), startCluster(ctx, t, 5)
 	tab.openInbox(cluster.Nodes[1])
+	for _, path := range []string{"/", "/assets/main.js"} {
+		if status := fetchStatusCode(t, http.MethodGet, cluster.Nodes[1].Config.APIURL()+path, nil); status != http.StatusUnauthorized {
+			t.Errorf("status for %s is %d; expected 401, because a page from the port can be forged", path, status)
+		}
+	}
 	cluster.KillNode(1)
 	listener, err := net.Listen("tcp", cluster.Nodes[1].Config.APIAddress.String())
 	checkNoError(t, err)
@@ -93,11 +96,9 @@ func TestInboxFromItsLinkLoadsNothingFromAnotherListener(t *testing.T) {
 	go func() { _ = forger.Serve(listener) }()
 	defer forger.Close()
 	runAction(tab, chromedp.Reload())
-	var violation error
 	if evaluateScript[string](tab, "document.title") == "forged" {
-		violation = errors.New("a reload shows the other listener's page")
+		t.Error("a reload shows the other listener's page")
 	}
-	knownbug.ExpectFailure(t, "forged-page-gets-inbox-tip", violation)
 }
 
 func TestOpaqueOriginWithoutASessionCanReadNoResponse(t *testing.T) {

@@ -87,7 +87,7 @@ func TestInboxOpensAPinnedTipByItsLinkAfterRetention(t *testing.T) {
 	_, deletedID, _ := strings.Cut(links[1], "#tip=")
 	f.appendTips("about " + deletedID)
 
-	runAction(f.browser, chromedp.Navigate(f.proxy.url+"/assets/icon.svg"))
+	runAction(f.browser, chromedp.Navigate("about:blank"))
 	runAction(f.browser, chromedp.Navigate(links[0]))
 	f.waitForTips("pinned")
 	f.saveScreenshot("tip")

@@ -58,7 +58,7 @@ func TestInboxRevealsNothingToAListenerThatForwardsItsRequests(t *testing.T) {
 	requests, responses := getTraffic()
 	traffic := strings.Join(slices.Concat(requests, responses), "")
 	for _, secret := range []string{
-		evaluateScript[string](f.browser, `sessionStorage.session.split('.')[2]`), "secret tip", "harbor", channels[0].Tag, "/v1/broadcasts",
+		strings.Split(f.readSessionToken(), ".")[2], "secret tip", "harbor", channels[0].Tag, "/v1/broadcasts",
 	} {
 		if strings.Contains(traffic, secret) {
 			t.Errorf("the listener got %q", secret)

@@ -2,6 +2,7 @@ package test
 
 import (
 	"flag"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,8 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/host/api"
+	"treecast/internal/host/config"
+	"treecast/internal/host/devnet"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/apitest"
 )
@@ -36,12 +39,10 @@ func TestInboxUnderLoad(t *testing.T) {
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, opened.Close()) })
 	server := apitest.StartServer(t, token, api.NewHandler(token, t.TempDir(), idleBackend{}, opened))
-	link, err := client.New(server.URL, token).CreateInboxURL(ctx)
-	checkNoError(t, err)
 	tab := startBrowser(ctx, t)
 	_, err = chromedp.Call(tab.ctx, performance.Enable, performance.EnableParams{})
 	checkNoError(t, err)
-	runAction(tab, chromedp.Navigate(link))
+	tab.openInbox(devnet.Node{Config: config.Node{APIAddress: netip.MustParseAddrPort(server.Listener.Addr().String()), APIToken: token}})
 	tab.waitForText("#feed-progress", "No tips yet")
 
 	generateMessage, tipCount := newMessageGenerator(t, keys.NetworkID{}, client.MaxPayloadSize), 0

@@ -188,14 +188,18 @@ func TestInboxShowsAndFindsTextInAnyForm(t *testing.T) {
 
 func TestInboxOfARevokedLoginGetsNoFurtherTip(t *testing.T) {
 	f := startReadingTest(t)
-	link, err := f.desk.Client.CreateInboxURL(f.ctx)
-	checkNoError(t, err)
-	runAction(f.browser, chromedp.Navigate(link))
+	logins := make(chan http.Header, 1)
+	f.proxy.setInterceptor("POST /v1/sessions", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		logins <- request.Header.Clone()
+		node.ServeHTTP(writer, request)
+	})
+	f.openPage()
 	f.waitForText("#feed-progress", "No tips yet")
 	f.appendTips("before")
 	f.waitForText("#tips", "before")
-	_, code, _ := strings.Cut(link, "#login=")
-	evaluateScript[int](f.browser, `fetch('/v1/sessions', {method: 'POST', headers: {Authorization: 'Bearer ' + %s}}).then((r) => r.status)`, code)
+	if status := fetchStatusCode(t, http.MethodPost, f.desk.Config.APIURL()+"/v1/sessions", <-logins); status != http.StatusUnauthorized {
+		t.Fatalf("status for a second use of the login code is %d; expected 401", status)
+	}
 	f.waitForText("#health", "Signed out")
 	f.appendTips("after")
 	f.waitForText("#feed-progress", "This tab is signed out.")

@@ -45,9 +45,6 @@ func TestInboxSendsAndReceives(t *testing.T) {
 	tab.openInbox(desk)
 	tab.waitForText("#warnings", "too few members to hide")
 	tab.waitForText("#publicity", "Every member of the network can read this text.")
-	if address := runAction(tab, chromedp.Location()); address != desk.Config.APIURL()+"/" {
-		t.Errorf("the address is %s; expected no login code", address)
-	}
 
 	// The composer counts bytes, and refuses what the node would.
 	tab.pressKeys("n")
@@ -113,7 +110,7 @@ func TestInboxSendsAndReceives(t *testing.T) {
 	if findInProfile(t, tab, mutedTag) == "" {
 		t.Error("the search of the profile misses the muted tag, which the page does store")
 	}
-	for _, secret := range []string{"permit was backdated", channelName, sent.ID, sent.Tag, desk.Config.APIToken} {
+	for _, secret := range []string{"permit was backdated", channelName, sent.ID, sent.Tag, desk.Config.APIToken, tab.readSessionToken()} {
 		if path := findInProfile(t, tab, secret); path != "" {
 			t.Errorf("%s contains %q", path, secret)
 		}
@@ -153,7 +150,7 @@ func TestInboxReadsTheLog(t *testing.T) {
 		log.AppendMessage(story.Sign(hour, "The second version is dated in May."), now)
 	})
 	desk := startWithoutPeers(ctx, t, cluster, 0)
-	link := tab.openInbox(desk)
+	tab.openInbox(desk)
 	tab.waitForText(".gap", "may not have reached this computer")
 
 	// Paging reaches the start of the log in a bounded list, and skips and repeats nothing.
@@ -213,30 +210,41 @@ func TestInboxReadsTheLog(t *testing.T) {
 	tab.checkRecordedEvents(desk.Config.APIURL())
 
 	checkOtherOrigins(t, tab, desk.Config.APIURL())
-	runAction(tab, chromedp.Navigate(link))
-	tab.waitForText("#signed-out", "already used")
+}
+
+func fetchStatusCode(t *testing.T, method, url string, header http.Header) int {
+	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
+	checkNoError(t, err)
+	request.Header = header
+	response, err := http.DefaultClient.Do(request)
+	checkNoError(t, err)
+	checkNoError(t, response.Body.Close())
+	return response.StatusCode
 }
 
 // checkOtherOrigins gives the other pages the session token, so that only the checks
-// of origin, host and framing can stop them.
+// of origin and host can stop them.
 func checkOtherOrigins(t *testing.T, tab *browser, apiURL string) {
 	const fetchStatus = `fetch(%s, {headers: {Authorization: 'Bearer ' + %s}}).then((response) => response.status, () => 0)`
-	token := evaluateScript[string](tab, `sessionStorage.session`)
-	if status := evaluateScript[int](tab, fetchStatus, "/v1/status", token); status != http.StatusOK {
-		t.Errorf("status for the inbox itself is %d; expected 200", status)
+	token := tab.readSessionToken()
+	if status := fetchStatusCode(t, http.MethodGet, apiURL+"/v1/status", http.Header{"Authorization": {"Bearer " + token}}); status != http.StatusOK {
+		t.Errorf("status for the session token without an origin is %d; expected 200", status)
 	}
 	otherSite := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(writer, `<!doctype html><iframe src="%s"></iframe>`, apiURL)
+		fmt.Fprintf(writer, `<!doctype html><iframe src="%s"></iframe>`, tab.pageURL)
 	}))
 	defer otherSite.Close()
+	tab.mutex.Lock()
 	tab.requestedURLs = nil
+	tab.mutex.Unlock()
 	runAction(tab, chromedp.Navigate(otherSite.URL))
 	if status := evaluateScript[int](tab, fetchStatus, apiURL+"/v1/status", token); status != 0 {
 		t.Errorf("another page got the status %d; expected no response", status)
 	}
-	if slices.Contains(tab.requestedURLs, apiURL+"/assets/main.js") {
+	if tab.mutex.Lock(); slices.ContainsFunc(tab.requestedURLs, func(url string) bool { return strings.HasPrefix(url, "data:text/javascript") }) {
 		t.Error("the inbox loaded in another page's frame")
 	}
+	tab.mutex.Unlock()
 	runAction(tab, chromedp.Navigate(strings.Replace(apiURL, "127.0.0.1", "rebound.test", 1)))
 	if status := evaluateScript[int](tab, `performance.getEntriesByType('navigation')[0].responseStatus`); status != http.StatusForbidden {
 		t.Errorf("status for a rebound host name is %d; expected 403", status)

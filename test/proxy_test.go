@@ -9,13 +9,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"github.com/chromedp/chromedp"
 
 	"treecast/client"
 	"treecast/internal/host/devnet"
@@ -80,6 +79,7 @@ func (proxy *apiProxy) serveRequest(writer http.ResponseWriter, request *http.Re
 		intercept(writer, request, node)
 		return
 	}
+	allowFileOrigin(writer)
 	exchange, err := envelope.OpenRequest(request, token.(string))
 	if err != nil {
 		panic(http.ErrAbortHandler)
@@ -87,6 +87,11 @@ func (proxy *apiProxy) serveRequest(writer http.ResponseWriter, request *http.Re
 	intercept(exchange, exchange.Request, node)
 	sealed, _ := exchange.SealResponse("")
 	_, _ = writer.Write(sealed)
+}
+
+// allowFileOrigin lets the inbox read a response that is not from the node.
+func allowFileOrigin(writer http.ResponseWriter) {
+	writer.Header().Set("Access-Control-Allow-Origin", "null")
 }
 
 // setInterceptor passes the requests whose method and path start with prefix, such as "POST /v1", to intercept.
@@ -122,8 +127,6 @@ func stallRequest(_ http.ResponseWriter, request *http.Request, _ http.Handler) 
 
 // openInboxThrough is openInbox at the address of proxy.
 func (tab *browser) openInboxThrough(proxy *apiProxy, node devnet.Node) {
-	link, err := node.Client.CreateInboxURL(tab.ctx)
-	checkNoError(tab.t, err)
-	runAction(tab, chromedp.Navigate(strings.Replace(link, node.Config.APIURL(), proxy.url, 1)))
-	tab.waitForText("#feed-title", "All tips")
+	node.Config.APIAddress = netip.MustParseAddrPort(strings.TrimPrefix(proxy.url, "http://"))
+	tab.openInbox(node)
 }

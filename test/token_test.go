@@ -9,18 +9,17 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"treecast/client"
 	"treecast/internal/core/outbox"
 	"treecast/internal/host/devnet"
 )
 
 // runAsHolder runs a command that has only node's token and address, and returns its output.
-func runAsHolder(t *testing.T, node devnet.Node, arguments ...string) string {
+func runAsHolder(t testing.TB, node devnet.Node, arguments ...string) string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "treecast", arguments...)
-	command.Env = append(os.Environ(), "HOME="+t.TempDir(), "TREECAST_TOKEN="+node.Config.APIToken, "TREECAST_API_ADDRESS="+node.Config.APIAddress.String())
+	command.Env = append(os.Environ(), "HOME="+t.TempDir(), "USERPROFILE="+t.TempDir(),
+		"TREECAST_TOKEN="+node.Config.APIToken, "TREECAST_API_ADDRESS="+node.Config.APIAddress.String())
 	command.Stderr = t.Output()
 	output, err := command.Output()
 	checkNoError(t, err)
@@ -113,8 +112,7 @@ func TestInboxOfANamedTokenEndsWithIt(t *testing.T) {
 	ctx := startParallelTest(t)
 	tab, desk := startBrowser(ctx, t), startCluster(ctx, t, 5).Nodes[4]
 	holder := createTokenHolder(t, desk, "reporter", "read,send")
-	runAction(tab, chromedp.Navigate(runAsHolder(t, holder, "inbox", "--no-browser")))
-	tab.waitForText("#feed-title", "All tips")
+	tab.openInbox(holder)
 	tab.pressKeys("n")
 	tab.pasteDraft("from a named token")
 	tab.activateControl("#send")

@@ -29,7 +29,10 @@ The node lets a file's origin read only the answer to an envelope of a session, 
 **Rejected, without building.** A certificate in the user's trust store differs by browser and system. Chromium's flag for a pinned key needs a profile of its own.
 A random `NAME.localhost` per login defeats kept connections, but not a reload.
 
-**Not promised** for the link. The command no longer creates or offers one, unless `--no-browser` asks for it, on which released scripts and tunnels rely. The file is tested only in Chromium on Linux, and not in a snap package.
+**Left open by that fix.** `inbox --no-browser` still printed a link to a page at the port, with a warning. That option now prints the file's URL,
+and the node serves no page at all, so no bookmark or program can lead a user to one. All browser tests now run on the file.
 
-**Test.** `TestInboxFromItsFileLoadsNothingFromAnotherListener`, which also failed while the link was printed.
-For the link, `TestInboxFromItsLinkLoadsNothingFromAnotherListener` is expected to fail.
+**Cost.** Scripts that took a login code from the link, and callers of `CreateInboxURL`, must change. A sandboxed browser may need a copy of the file.
+The file is tested only in Chromium on Linux, and not in a snap package.
+
+**Test.** `TestInboxFromItsFileLoadsNothingFromAnotherListener` and `TestInboxFromNoBrowserLoadsNothingFromAnotherListener`. Each failed before its fix.

@@ -6,6 +6,6 @@
 
 **Fix.** No button takes the second click of a double click. The irreversible ones also need the pointer to have aimed at them.
 
-**Test.** `TestInboxIgnoresTheSecondClickOnIrreversibleControls`, with the link and the file.
+**Test.** `TestInboxIgnoresTheSecondClickOnIrreversibleControls`.
 
 **Cost.** Two quick clicks on one button count as one.

@@ -47,7 +47,7 @@ func checkRequestSource(request *http.Request) error {
 		return nil // The envelope authenticates its sender.
 	}
 	if origin != "" && origin != "http://"+request.Host || site != "" && site != "same-origin" && site != "none" {
-		return newError(client.CodeForbidden, "the request comes from another web page; only the node's own page may use the API")
+		return newError(client.CodeForbidden, "the request comes from a web page; only the page that \"treecast inbox\" writes may use the API")
 	}
 	return nil
 }
@@ -60,7 +60,7 @@ func getBearerToken(request *http.Request) string {
 }
 
 // authenticator identifies the caller of each request. A browser gets no API token: a token's holder
-// creates a single-use login code, which the page exchanges for a session token.
+// creates a single-use login code, which it exchanges for the session token in the page.
 // A session token is "EXPIRY.ID.MAC", or "EXPIRY.ID-GRANT.MAC" for a named token. It is valid
 // while sessions has its ID and tokens has that token, and until the api_token changes.
 type authenticator struct {
@@ -203,8 +203,8 @@ func (auth *authenticator) redeemCode(id string) (created sessionClaims, write *
 	return created, auth.sessions.addSession(created.session)
 }
 
-// serveSession revokes the session of a code that is presented twice: another user
-// of the host may have read the code in the browser's arguments and been faster.
+// serveSession revokes the session of a code that is presented twice: whoever
+// has stolen the code may have been faster.
 func (auth *authenticator) serveSession(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 	id := computeCodeID(getBearerToken(request))
 	if created, write := auth.redeemCode(id); write != nil {
@@ -214,9 +214,9 @@ func (auth *authenticator) serveSession(writer http.ResponseWriter, request *htt
 	}
 	write, err := auth.sessions.revokeSession(id)
 	if write == nil {
-		return cmp.Or[error](err, newError(client.CodeUnauthorized, "the link has expired"))
+		return cmp.Or[error](err, newError(client.CodeUnauthorized, "the login code has expired"))
 	}
-	const reuseMessage = "the link was already used; if not by you, change api_token in the node's configuration"
+	const reuseMessage = "the login code was already used; if not by you, change api_token in the node's configuration"
 	if err := write.waitForResult(); err != nil {
 		return newError(client.CodeUnauthorized, "%s, because the revocation of its session is not stored: %v", reuseMessage, err)
 	}

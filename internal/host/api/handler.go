@@ -14,7 +14,6 @@ import (
 
 	"treecast/client"
 	"treecast/internal/host/envelope"
-	"treecast/internal/host/web"
 )
 
 // transferTimeout bounds the reading of a request body and each write. A client
@@ -28,7 +27,7 @@ var submissionParameterNames = []string{"channel", "new_channel", "expected_tag"
 // securityHeaders keep every response out of caches, frames and other origins.
 var securityHeaders = http.Header{
 	"Cache-Control":                {"no-store"},
-	"Content-Security-Policy":      {web.ContentSecurityPolicy},
+	"Content-Security-Policy":      {"default-src 'none'; frame-ancestors 'none'"},
 	"Cross-Origin-Opener-Policy":   {"same-origin"},
 	"Cross-Origin-Resource-Policy": {"same-origin"},
 	"Referrer-Policy":              {"same-origin"},
@@ -58,7 +57,7 @@ type route struct {
 	serve          func(writer http.ResponseWriter, request *http.Request, query url.Values) error
 }
 
-// NewHandler returns the API and the web inbox of one node. Every API request must
+// NewHandler returns the API of one node. Every API request must
 // present token, or a named token or session token that is recorded in sessionDirectory.
 func NewHandler(token, sessionDirectory string, backend Backend, log Storage) http.Handler {
 	return newHandler(token, sessionDirectory, backend, log)
@@ -97,8 +96,6 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodPost, "/v1/login-codes", accessLogin, nil, handler.serveLoginCode},
 		{http.MethodPost, "/v1/sessions", accessPublic, nil, handler.auth.serveSession},
 		{http.MethodPost, envelope.Path, accessPublic, []string{envelope.SessionParameter}, handler.serveEnvelope},
-		{http.MethodGet, "/", accessPublic, nil, serveAsset},
-		{http.MethodGet, "/assets/{name}", accessPublic, nil, serveAsset},
 	}
 	return handler
 }
@@ -163,16 +160,6 @@ func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *htt
 func serveOpenAPIDescription(writer http.ResponseWriter, _ *http.Request, _ url.Values) error {
 	writer.Header().Set("Content-Type", "application/yaml")
 	writeBatch(writer, openAPIDescription)
-	return nil
-}
-
-func serveAsset(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
-	content, contentType, exists := web.ReadAsset(request.URL.Path)
-	if !exists {
-		return newError(client.CodeNotFound, "the page has no file %.100q", request.URL.Path)
-	}
-	writer.Header().Set("Content-Type", contentType)
-	writeBatch(writer, content)
 	return nil
 }
 

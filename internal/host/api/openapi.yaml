@@ -373,7 +373,7 @@ paths:
   /v1/login-codes:
     post:
       operationId: createLoginCode
-      summary: Create a code that opens the web inbox once, at /#login=CODE
+      summary: Create a code that starts one session within 2 minutes
       description: Needs the api_token or a named token with the scope read, not a session token. The session has that token's scopes and channels.
       responses:
         "201": {$ref: "#/components/responses/Credential"}
@@ -393,7 +393,7 @@ paths:
     post:
       operationId: exchangeEnvelope
       summary: Make an encrypted request for the web inbox
-      description: Only the node's own page uses this endpoint, and its encoding can change.
+      description: Only the page that `treecast inbox` writes uses this endpoint, and its encoding can change.
       parameters:
         - {name: session, in: query, schema: {type: string}, description: The session token without its MAC.}
       security: []

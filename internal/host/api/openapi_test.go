@@ -25,9 +25,6 @@ func TestDescriptionCoversRoutesFieldsAndCodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, endpoint := range newHandler(testToken, t.TempDir(), nil, nil).routes {
-		if endpoint.method == "GET" && endpoint.access == accessPublic {
-			continue // a file of the page
-		}
 		item := description.Paths.Value(endpoint.path)
 		if item == nil || item.GetOperation(endpoint.method) == nil {
 			t.Fatalf("openapi.yaml lacks %s %s", endpoint.method, endpoint.path)

@@ -21,7 +21,7 @@ import (
 
 type inboxCommand struct {
 	ConfigFlag
-	NoBrowser bool `help:"Only print a link to a page that the node serves. Use it only if this computer and the browser's have no other users, who could forge that page."`
+	NoBrowser bool `help:"Only print the URL of the page's private file."`
 }
 
 func (command *inboxCommand) Run() error {
@@ -32,25 +32,18 @@ func (command *inboxCommand) Run() error {
 	nodeClient := client.New(settings.APIURL(), settings.APIToken)
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
-	if command.NoBrowser {
-		link, err := nodeClient.CreateInboxURL(ctx)
-		if err != nil {
-			return explainLoginError(err)
-		}
-		fmt.Fprintln(os.Stderr, "Open this link. It works once, within 2 minutes. Any other user of this computer or the browser's can forge its page.")
-		fmt.Println(link)
-		return nil
-	}
 	session, err := nodeClient.CreateInboxSession(ctx)
 	if err != nil {
 		return explainLoginError(err)
 	}
 	pageURL, err := writeInboxPage(settings, session.Token)
 	if err != nil {
-		return fmt.Errorf("write the inbox's page: %w; on a computer without other users, pass --no-browser for a link", err)
+		return fmt.Errorf("write the inbox's page: %w", err)
 	}
-	_ = newBrowserCommand(pageURL).Start() // The next line covers a failure.
-	fmt.Fprintln(os.Stderr, "If no browser appears, open this file. If it cannot be read, see --no-browser in \"treecast inbox --help\".")
+	if !command.NoBrowser {
+		_ = newBrowserCommand(pageURL).Start() // The next line covers a failure.
+	}
+	fmt.Fprintln(os.Stderr, "If no browser appears, open this file. If the browser cannot read it, copy it to a private directory that the browser can read.")
 	fmt.Println(pageURL)
 	return nil
 }

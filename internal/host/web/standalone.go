@@ -19,7 +19,7 @@ func BuildStandalonePage(apiURL, sessionToken string) []byte {
 	var replacements []string
 	for _, assetPath := range append(paths, patternPath) {
 		name := path.Base(assetPath)
-		content, contentType, _ := ReadAsset("/assets/" + name)
+		content, contentType := readAsset("/assets/" + name)
 		// A data URL is no base for a relative import, so the import map resolves bare names.
 		dataURL := fmt.Sprintf("data:%s;base64,%s", strings.ReplaceAll(contentType, " ", ""),
 			base64.StdEncoding.EncodeToString([]byte(strings.ReplaceAll(string(content), " from './", " from '"))))
@@ -35,7 +35,7 @@ func BuildStandalonePage(apiURL, sessionToken string) []byte {
   <meta id="standalone" data-api-url="%s" data-session="%s">
   <script type="importmap">%s</script>
   <title>`, html.EscapeString(policy), html.EscapeString(apiURL), html.EscapeString(sessionToken), importMap)
-	page, _, _ := ReadAsset("/")
+	page, _ := readAsset("/assets/index.html")
 	return []byte(strings.NewReplacer(append(replacements, "<title>", head)...).Replace(string(page)))
 }
 

@@ -1,5 +1,5 @@
-// Package web holds the inbox page, which a desk's browser gets from a file or from its node.
-// The files in assets are served as they are written, and use only the HTTP API.
+// Package web holds the inbox page, which a desk's browser gets from a private file. No node serves it, because a browser
+// cannot tell the node from another program at its port. The files in assets need no build step, and use only the HTTP API.
 package web
 
 import (
@@ -15,9 +15,6 @@ import (
 // commonPolicy forbids every source that is not listed, and every way to turn a string into markup or code.
 const commonPolicy = "default-src 'none'; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
-// ContentSecurityPolicy lets the served page load from and connect to its node alone, and forbids framing.
-const ContentSecurityPolicy = commonPolicy + "; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; frame-ancestors 'none'"
-
 // patternPath is the one module that has no file. It shares a pattern with "treecast send".
 const patternPath = "/assets/invisible.js"
 
@@ -32,16 +29,13 @@ var contentTypeByExtension = map[string]string{
 	".svg":  "image/svg+xml",
 }
 
-// ReadAsset returns the file at urlPath, which is "/" or "/assets/NAME".
-func ReadAsset(urlPath string) (content []byte, contentType string, exists bool) {
-	if urlPath == "/" {
-		urlPath = "/assets/index.html"
-	}
+// readAsset returns the file at urlPath, which is patternPath or "/assets/NAME" for a file in assets.
+func readAsset(urlPath string) (content []byte, contentType string) {
 	if urlPath == patternPath {
 		literal, _ := json.Marshal([]string{invisible.Pattern, invisible.EmojiPartPattern, invisible.EmojiList}) // Strings cannot fail.
 		module := fmt.Appendf(nil, "export const [INVISIBLE_PATTERN, EMOJI_PART_PATTERN, EMOJI_LIST] = %s;\n", literal)
-		return module, contentTypeByExtension[".js"], true
+		return module, contentTypeByExtension[".js"]
 	}
-	content, err := assets.ReadFile(strings.TrimPrefix(urlPath, "/"))
-	return content, contentTypeByExtension[path.Ext(urlPath)], err == nil
+	content, _ = assets.ReadFile(strings.TrimPrefix(urlPath, "/")) // The file is embedded.
+	return content, contentTypeByExtension[path.Ext(urlPath)]
 }

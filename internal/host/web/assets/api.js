@@ -1,24 +1,17 @@
-// Calls the node's HTTP API. The session token is no cookie, because that would also reach other ports of this host.
+// Calls the node's HTTP API.
 
-import { accessStorage } from './dom.js';
 import { sealRequest } from './envelope.js';
 
-const SESSION_KEY = 'session';
 const REQUEST_TIMEOUT_MS = 10_000;
-// A login cannot be repeated.
-const LOGIN_TIMEOUT_MS = 120_000;
 const RETRY_INTERVAL_MS = 1000;
 const POLL_INTERVAL_MS = 500;
 const POLL_LIMIT = 500;
 // A node that waits for its key answers every read with one of these, until it has joined.
 const WAITING_CODES = ['busy', 'revoked'];
 
-// A page that "treecast inbox" has written to a file has apiUrl and session. A served one has neither.
-const standalone = { ...document.getElementById('standalone')?.dataset };
-document.getElementById('standalone')?.remove();
-
-// The session of a served page in a browser that blocks site data.
-let unstoredSession;
+// "treecast inbox" has written apiUrl and session into the page's file.
+const standalone = { ...document.getElementById('standalone').dataset };
+document.getElementById('standalone').remove();
 
 // The browser would list each request's address, with the IDs of sent tips and the names of channels.
 performance.setResourceTimingBufferSize(0);
@@ -38,9 +31,7 @@ export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resol
 // The reason why this tab has signed out. It says nothing about a request, which the listener may have forwarded.
 let signOutError;
 
-// Erases the session, because a program that answers in the node's place can also serve the page at the next reload.
 function signOut(isImpostor) {
-  accessStorage(() => sessionStorage.removeItem(SESSION_KEY));
   const message = isImpostor
     ? 'another program has answered at Treecast’s address; quit the browser before you open the inbox again' : 'the listener does not know its login';
   signOutError ??= Object.assign(new APIError({ error: 'unauthorized', message }), { isImpostor, isUnverified: true });
@@ -62,9 +53,9 @@ export async function fetchJSON(method, path, { query = {}, headers, body, timeo
   const timer = setTimeout(() => controller.abort(new Error('Treecast did not answer')), timeoutMs);
   try {
     const target = `${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
-    const request = await sealRequest(standalone.session ?? accessStorage(() => sessionStorage.getItem(SESSION_KEY)) ?? unstoredSession ?? 'none', { method, target, headers, body });
+    const request = await sealRequest(standalone.session, { method, target, headers, body });
     if (!request) throw new APIError({ error: 'invalid_request', message: 'the name or the search is too long' });
-    const response = await fetch((standalone.apiUrl ?? '') + request.url, { ...request.options, signal, cache: 'no-store', redirect: 'manual' });
+    const response = await fetch(standalone.apiUrl + request.url, { ...request.options, signal, cache: 'no-store', redirect: 'manual' });
     const sealed = await response.arrayBuffer();
     if (response.status >= 500) throw new Error('Treecast did not answer'); // A proxy reports a node that is down in this way.
     const opened = await request.openResponse(sealed);
@@ -110,19 +101,4 @@ export async function pollEntries(cursor, { query, signal, shouldContinue = () =
     handlePage?.(page);
     if (page.messages.length < POLL_LIMIT && !page.has_more) await sleep(POLL_INTERVAL_MS);
   }
-}
-
-// Exchanges the login code in the address, if there is one, for a session token.
-export async function logIn() {
-  const loginCode = new URLSearchParams(location.hash.slice(1)).get('login');
-  if (!loginCode || standalone.session) return;
-  history.replaceState(null, '', '/');
-  const response = await fetch('/v1/sessions', {
-    method: 'POST', headers: { Authorization: `Bearer ${loginCode}` }, signal: AbortSignal.timeout(LOGIN_TIMEOUT_MS), cache: 'no-store',
-  });
-  unstoredSession = getResult({ status: response.status, body: await response.json() }).token;
-  accessStorage(() => {
-    sessionStorage.setItem(SESSION_KEY, unstoredSession);
-    unstoredSession = undefined;
-  });
 }

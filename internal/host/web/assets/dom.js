@@ -22,7 +22,7 @@ export function resetField(id, value = '') {
   if (hadFocus) field.focus();
 }
 
-// Returns the result of access, which uses localStorage or sessionStorage, or undefined if the browser blocks site data.
+// Returns the result of access, which uses localStorage, or undefined if the browser blocks site data.
 export function accessStorage(access) {
   try {
     return access();

@@ -130,7 +130,6 @@ function removeMutedRows(row) {
 // Shows the view of the current history entry as the user left it, or else the tip that the address names, or all tips.
 function applyHistoryEntry() {
   if (view) view.scrollTop = feed.scrollTop;
-  if (location.hash.startsWith('#login=') && view) return; // The page is about to reload.
   const restored = viewByHistoryKey.get(history.state);
   if (view) focusTitle();
   if (!restored) {

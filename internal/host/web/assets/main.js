@@ -1,10 +1,9 @@
 import { refreshAmendments } from './amendment.js';
-import { fetchJSON, logIn, sleep } from './api.js';
+import { fetchJSON, sleep } from './api.js';
 import { refreshChannels } from './channels.js';
 import { startComposer } from './composer.js';
 import { startConversations } from './conversation.js';
 import { getElement, showPane, showText } from './dom.js';
-import { describeError } from './errors.js';
 import { applyCatchUp, applyMuteChange, leaveView, moveFocus, startFeed } from './feed.js';
 import { watchGaps } from './gaps.js';
 import { renderHealth } from './health.js';
@@ -68,13 +67,6 @@ function startInbox() {
 }
 
 async function runPage() {
-  try {
-    await logIn();
-  } catch (error) {
-    return showSignedOut(`Signing in failed. ${describeError(error, {
-      unauthorized: error.message.includes('already used') ? 'The link was already used. If that was not you, change api_token in Treecast’s configuration.' : 'The link has expired.',
-    })}`);
-  }
   for (let isStarted = false; ; await sleep(STATUS_INTERVAL_MS)) {
     let status;
     try {
@@ -90,6 +82,4 @@ async function runPage() {
   }
 }
 
-// A link that is pasted into an open tab changes only the fragment.
-addEventListener('hashchange', () => location.hash.startsWith('#login=') && location.reload());
 runPage();
