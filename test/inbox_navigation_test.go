@@ -223,3 +223,19 @@ func TestInboxShowsNoRawAPIError(t *testing.T) {
 	f.pressKeys("/tip" + kb.Enter)
 	checkText("#feed-progress", "Open the inbox again.")
 }
+
+func TestInboxShowsThePinsAgainAfterAReload(t *testing.T) {
+	f := startReadingTest(t)
+	f.appendTips("other", "pinned")
+	f.openPage()
+	f.activateControl("[data-action=pin]")
+	f.waitForText("#pin-count", "1")
+	f.activateControl("#show-pins")
+	for range 2 {
+		f.waitForTips("pinned")
+		runAction(f.browser, chromedp.Reload())
+	}
+	f.waitForTips("pinned")
+	evaluateScript[chromedp.Void](f.browser, `history.back()`)
+	f.waitForTips("pinned", "other")
+}

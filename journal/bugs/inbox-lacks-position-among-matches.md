@@ -6,8 +6,11 @@
 
 **Fix.** Tips after that cursor have the label "New". The list keeps a cursor for each page that has left, and "Show newer tips" loads it again.
 
-**Not changed.** A reload shows all tips, because the browser would have to write the search to its disk.
+**A reload** also left every view. It now keeps the list of pins, whose history entry needs no content.
 
-**Tests.** `TestInboxMarksTheNewMatchesOfAWatch` and `TestInboxReturnsFromOlderPagesWithoutSkippingTips`.
+**Not changed.** It still leaves a search, a watch or a thread. Whatever outlasts a reload, the browser may write to its disk, and a sender's search for their own tip would be evidence.
+Encryption under the session does not help, because the page's file has that key. Under a key in the node's memory, whoever gets the running computer could read the searches of a closed browser.
+
+**Tests.** `TestInboxMarksTheNewMatchesOfAWatch`, `TestInboxReturnsFromOlderPagesWithoutSkippingTips` and `TestInboxShowsThePinsAgainAfterAReload`.
 
 **Cost.** None.

@@ -18,8 +18,10 @@ const [feed, list] = ['feed', 'tips'].map(getElement);
 const [title, pauseButton, newestButton, progress] = ['feed-title', 'pause', 'show-newest', 'feed-progress'].map(getElement);
 const [olderButton, newerButton, laterButton] = ['show-older', 'show-newer', 'show-later'].map(getElement);
 
-// The browser writes its history to disk, so an entry has only a random key of this map.
+// The browser writes its history to disk, so an entry has only a random key of this map, which shows at most that its view has the pins.
 const viewByHistoryKey = new Map();
+const PINS_KEY_PREFIX = 'pins ';
+const createHistoryKey = ({ isPinned }) => (isPinned ? PINS_KEY_PREFIX : '') + crypto.randomUUID();
 let view;
 let touchTime = -Infinity;
 let isPointedAt = false;
@@ -100,7 +102,7 @@ function focusTitle() {
 export function showView(filter = {}, exitRow) {
   Object.assign(view, { exitRow, scrollTop: feed.scrollTop });
   const isSameFilter = JSON.stringify({ ...filter, seenCursor: undefined }) === JSON.stringify({ ...view.filter, seenCursor: undefined });
-  if (!isSameFilter) history.pushState(crypto.randomUUID(), '');
+  if (!isSameFilter) history.pushState(createHistoryKey(filter), '');
   focusTitle();
   activateView(Object.assign(createView(filter), { isNested: isSameFilter ? view.isNested : Boolean(exitRow) }));
 }
@@ -127,15 +129,15 @@ function removeMutedRows(row) {
   row.element.focus({ preventScroll: true });
 }
 
-// Shows the view of the current history entry as the user left it, or else the tip that the address names, or all tips.
+// Shows the view of the current history entry as the user left it, or else the pins, the tip that the address names, or all tips.
 function applyHistoryEntry() {
   if (view) view.scrollTop = feed.scrollTop;
   const restored = viewByHistoryKey.get(history.state);
   if (view) focusTitle();
   if (!restored) {
-    const id = findLinkedID(location.hash);
-    history.replaceState(crypto.randomUUID(), '', location.href.split('#')[0]);
-    return activateView(createView({ id }));
+    const filter = history.state?.startsWith(PINS_KEY_PREFIX) ? { isPinned: true } : { id: findLinkedID(location.hash) };
+    history.replaceState(createHistoryKey(filter), '', location.href.split('#')[0]);
+    return activateView(createView(filter));
   }
   if (restored.lacksPins?.()) return activateView(createView(restored.filter));
   activateView(restored);
