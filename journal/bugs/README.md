@@ -223,6 +223,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The documented skip did not pass a `reset` gap](forward-cannot-skip-reset.md)
 - [`forward` ignored a `Host` header](forward-drops-host-header.md)
 - [`forward --from-end` posted the whole log of a node that was waiting for its key](forward-from-end-posts-whole-log.md)
+- [`forward` ignored a date in `Retry-After`](forward-ignores-retry-date.md)
 - [`forward` logged the webhook's secret path](forward-logs-url-secret.md)
 - [`forward` repeated its request on a dead HTTP/2 connection](forward-reuses-dead-connection.md)
 - [`forward` replaced a correction by its tip](forward-undoes-correction.md)

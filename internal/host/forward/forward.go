@@ -43,7 +43,7 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		return err
 	}
 	if authors.bits == nil {
-		forwarder.Logger.Warn("the file of author keys is missing or damaged, so every amendment without a stored tip is posted", "path", authors.path)
+		forwarder.Logger.Warn("the file of author keys is missing or damaged, so every amendment is posted", "path", authors.path)
 	}
 	if file.isNew && forwarder.StartsAtEnd {
 		endCursor, err := forwarder.waitForEndCursor(ctx)

@@ -134,6 +134,14 @@ func (webhook *Webhook) postEntry(ctx context.Context, entry client.Entry) (retr
 	if response.StatusCode/100 == 2 {
 		return 0, nil
 	}
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // A malformed value gives 0, and a large one the maximum.
-	return min(time.Duration(seconds)*time.Second, maxRetryAfter), fmt.Errorf("status %d", response.StatusCode)
+	return min(parseRetryAfter(response.Header.Get("Retry-After")), maxRetryAfter), fmt.Errorf("status %d", response.StatusCode)
+}
+
+// parseRetryAfter takes a number of seconds or a date. A malformed value gives 0.
+func parseRetryAfter(value string) time.Duration {
+	if date, err := http.ParseTime(value); err == nil {
+		return max(time.Until(date), 0)
+	}
+	seconds, _ := strconv.ParseUint(value, 10, 16) // A large value gives the maximum.
+	return time.Duration(seconds) * time.Second
 }

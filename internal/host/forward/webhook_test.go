@@ -60,6 +60,22 @@ func TestEveryFailureIsRepeatedWithTheSameRequest(t *testing.T) {
 	})
 }
 
+func TestRetryAfterMayBeADate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		webhook, err := NewWebhook("http://127.0.0.1/", FormatJSON, nil)
+		checkNoError(t, err)
+		for delay, expected := range map[time.Duration]time.Duration{time.Minute: time.Minute, time.Hour: maxRetryAfter, -time.Hour: 0} {
+			webhook.transport = roundTripFunc(func(*http.Request) (*http.Response, error) {
+				header := http.Header{"Retry-After": {time.Now().Add(delay).UTC().Format(http.TimeFormat)}}
+				return &http.Response{StatusCode: http.StatusServiceUnavailable, Header: header, Body: http.NoBody}, nil
+			})
+			if retryAfter, _ := webhook.postEntry(t.Context(), client.Entry{}); retryAfter != expected {
+				t.Errorf("a date in %v gives the delay %v; expected %v", delay, retryAfter, expected)
+			}
+		}
+	})
+}
+
 func FuzzNewWebhook(f *testing.F) {
 	f.Add("https://127.0.0.1/a", "A: b")
 	f.Add("127.0.0.1:80/a", "A: b")
