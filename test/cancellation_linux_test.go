@@ -15,6 +15,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/host/devnet"
+	"treecast/internal/testutil/knownbug"
 )
 
 // callConcurrently calls call for each index below count, from a few goroutines.
@@ -105,6 +106,56 @@ func TestRetractCancelsAnUnsentTip(t *testing.T) {
 		}
 	})
 	checkOnlyCancellation("after a lost request and a lost response", desk.Client, "")
+}
+
+// storeTipWithSuccessor stores an unsent tip with secret, and then a further one in its channel.
+func storeTipWithSuccessor(ctx context.Context, t *testing.T, desk devnet.Node, secret client.Secret) (tip, successor client.Receipt) {
+	fillQueue(ctx, t, desk)
+	tip, err := desk.Client.StoreSubmission(ctx, client.Submission{Payload: []byte(conversationTip), Secret: secret, Channel: "story"})
+	checkNoError(t, err)
+	successor, err = desk.Client.StoreSubmission(ctx, newTip("story", "a later tip"))
+	checkNoError(t, err)
+	return tip, successor
+}
+
+func TestRetractCancelsAnUnsentTipThatHasASuccessor(t *testing.T) {
+	ctx, secret, path := startParallelTest(t), client.NewSecret(), filepath.Join(t.TempDir(), "secret")
+	desk := startCluster(ctx, t, 5).Nodes[4]
+	checkNoError(t, os.WriteFile(path, []byte(secret), 0o600))
+	tip, successor := storeTipWithSuccessor(ctx, t, desk, secret)
+	output, _ := exec.CommandContext(ctx, "treecast", "retract", "--config", desk.ConfigFile, "--timeout", "0s", "--secret-file", path).CombinedOutput()
+	tip, tipErr := desk.Client.GetReceipt(ctx, tip.ID)
+	successor, successorErr := desk.Client.GetReceipt(ctx, successor.ID)
+	checkNoError(t, errors.Join(tipErr, successorErr))
+	if successor.State != client.StatePending {
+		t.Errorf("the successor is %s; expected pending", successor.State)
+	}
+	var violation error
+	if tip.State != client.StateCancelled {
+		violation = fmt.Errorf("the unsent tip is %s; expected cancelled", tip.State)
+		_, retractionID, _ := strings.Cut(string(output), "pending ")
+		if !strings.Contains(string(output), "will be published with its retraction") || len(retractionID) < len(tip.ID) {
+			t.Fatalf("retract printed %q; expected a warning and a pending retraction", output)
+		}
+		for _, id := range []string{retractionID[:len(tip.ID)], successor.ID, tip.ID} { // The warning advises these steps.
+			_, err := desk.Client.CancelBroadcast(ctx, id)
+			checkNoError(t, err)
+		}
+	}
+	knownbug.ExpectFailure(t, "successor-prevents-cancellation", violation)
+}
+
+func TestInboxWarnsThatASuccessorPreventsTheCancellation(t *testing.T) {
+	f, secret := startSendingTest(t), client.NewSecret()
+	f.activateControl("#use-secret")
+	f.fillField("#secret", appendChecksum(secret))
+	f.activateControl("#retract")
+	storeTipWithSuccessor(f.testCtx, t, f.desk, secret)
+	f.activateControl("#confirm-retraction")
+	f.waitForText("#author-outcome", "Pending.")
+	if outcome := f.readTexts("#author-outcome")[0]; !strings.Contains(outcome, "will be published with its retraction") {
+		t.Errorf("the page says %q; expected a warning that the unsent tip is published", outcome)
+	}
 }
 
 func TestInboxRetractionCancelsAnUnsentTip(t *testing.T) {

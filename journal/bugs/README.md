@@ -695,6 +695,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A stream with a query showed a retracted tip without its status](stream-omits-retracted-status.md)
 - [A stream refused the parameter `lastEventId`](stream-refuses-last-event-id-parameter.md)
 - [`send --strict` sent in a small network after its node had waited for a key](strict-send-ignores-small-network.md)
+- [A retraction publishes an unsent tip that has later tips in its channel](successor-prevents-cancellation.md)
 - [A suspended desk could not withdraw its offer to relay](suspension-blocks-withdrawal.md)
 - [After a suspension, the inbox listed old tips first](suspension-lists-old-tips-first.md)
 - [`directories replace` with swapped names reported success](swapped-replace-succeeds.md)

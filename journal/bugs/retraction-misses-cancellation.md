@@ -13,7 +13,7 @@ and retract only after `not_found` or `not_cancellable`. The node remembers canc
 **Left open by that fix.** An independent test retracted a tip during its slow write, which the outbox refused as possibly sent. The answer is now busy.
 
 **A bug of that fix.** The same test found that `retract` gave up after 15 s without an answer, whatever `--timeout` said. That option now applies.
-It also took the revision of a cancelled retraction for that of a correction, and then published the reason. The file now records only the revisions of corrections, and the command warns if later tips of a channel prevent the cancellation.
+It also took the revision of a cancelled retraction for that of a correction, and then published the reason. The file now records only the revisions of corrections, and the command warns if [later tips of a channel prevent the cancellation](successor-prevents-cancellation.md).
 
 **Rejected.** Cancelling within the submission of a retraction: released programs expect the receipt of a broadcast.
 

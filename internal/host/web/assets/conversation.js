@@ -138,17 +138,17 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   controls.disabled = true;
   setState('saving', 'Saving. Keep this page open.');
   outcome.scrollIntoView({ block: 'nearest' });
-  let receipt, submission, known, cancelledID;
+  let receipt, submission, known, cancelledID, hasSuccessors;
   try {
     known = counts && await mergeCounts(secret, counts);
     // A retraction would publish a tip that has not left. Only a correction or a copy, which another desk may have sent, still needs it.
-    cancelledID = query.kind === 'retraction' && await cancelUnsentTip(secret);
+    if (query.kind === 'retraction') ({ cancelledID, hasSuccessors } = await cancelUnsentTip(secret));
     if (cancelledID && !known.lastRevision && counts.tipIDs.every((tipID) => tipID === cancelledID)) {
       setState('cancelled', 'The tip had not left this desk, and is erased. Neither it nor the retraction is sent.');
       if (isInDialog()) clearField(id);
       return false;
     }
-    if (mustCheckSecret && !cancelledID && !await checkSecret(secret)) {
+    if (mustCheckSecret && !cancelledID && !hasSuccessors && !await checkSecret(secret)) {
       setState('refused', 'Not sent. This computer has no tip with this secret, so it may be mistyped or that of a question. If it is correct, send again.');
       return false;
     }
@@ -169,6 +169,7 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   }
   const notes = [
     cancelledID ? ' The tip had not left this desk, and is erased.' : receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
+    hasSuccessors && ' Warning: the tip had not left this desk, but later tips of its channel need it. It will be published with its retraction unless you cancel the retraction, those tips and then the tip.',
     receipt.linked_count && receipt.remaining !== null && query.kind !== 'retraction'
       && ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.`,
   ].filter(Boolean).join('');

@@ -27,13 +27,14 @@ async function fetchStamp() {
   }
 }
 
-// Returns the ID of the tip with secret if that has not left the node and is now cancelled. It throws if the node does not decide that.
+// Returns cancelledID if the tip with secret has not left the node and is now cancelled, or hasSuccessors if only
+// later tips of its channel prevent that. It throws if the node does not decide.
 export async function cancelUnsentTip(secret) {
   for (const startTime = Date.now(); ; await sleep(POLL_INTERVAL_MS)) {
     try {
-      return (await fetchJSON('DELETE', '/v1/broadcasts', { headers: { 'Treecast-Secret': secret } })).id;
+      return { cancelledID: (await fetchJSON('DELETE', '/v1/broadcasts', { headers: { 'Treecast-Secret': secret } })).id };
     } catch (error) {
-      if (['not_found', 'not_cancellable', 'method_not_allowed'].includes(error.code)) return undefined;
+      if (['not_found', 'not_cancellable', 'method_not_allowed'].includes(error.code)) return { hasSuccessors: error.message.includes('later broadcasts of its channel') };
       if ((error instanceof APIError && error.code !== 'busy') || Date.now() - startTime > CONNECT_TIMEOUT_MS) throw error;
     }
   }
