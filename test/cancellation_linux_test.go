@@ -174,6 +174,21 @@ func TestInboxRetractionCancelsAnUnsentTip(t *testing.T) {
 	}
 }
 
+func TestInboxRetractsACancelledTipThatMayHaveACopy(t *testing.T) {
+	f, secret := startSendingTest(t), client.NewSecret()
+	f.activateControl("#use-secret")
+	f.fillField("#secret", string(secret)+" tip_copies possible")
+	f.activateControl("#retract")
+	fillQueue(f.testCtx, t, f.desk)
+	_, err := f.desk.Client.StoreSubmission(f.testCtx, client.Submission{Payload: []byte(conversationTip), Secret: secret})
+	checkNoError(t, err)
+	f.activateControl("#confirm-retraction")
+	f.waitForText("#author-outcome", "is erased")
+	if outcome := f.readTexts("#author-outcome")[0]; !strings.HasPrefix(outcome, "Pending.") {
+		t.Errorf("the page says %q; expected a pending retraction", outcome)
+	}
+}
+
 func TestInboxCancelsACorrectionAndThenItsTip(t *testing.T) {
 	f := startSendingTest(t)
 	f.toggleCheckbox("#accepts-replies")

@@ -15,6 +15,11 @@ and retract only after `not_found` or `not_cancellable`. The node remembers canc
 **A bug of that fix.** The same test found that `retract` gave up after 15 s without an answer, whatever `--timeout` said. That option now applies.
 It also took the revision of a cancelled retraction for that of a correction, and then published the reason. The file now records only the revisions of corrections, and the command warns if [later tips of a channel prevent the cancellation](successor-prevents-cancellation.md).
 
+**Left open by those fixes.** The file knew of a copy at another desk only by its ID. An independent test repeated a `send` with an unknown outcome at a second desk, and retracted there.
+That cancelled only the repeat, and the first desk published its copy without a status. A repeat now marks the file before it submits, unless all earlier attempts were refused or had its key and token.
+The inbox reads that mark too. After a `send` that was killed, or one of the previous release without a receipt, even a repeat at the same desk is marked, which costs a needless retraction.
+The tests are `TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy` and `TestInboxRetractsACancelledTipThatMayHaveACopy`.
+
 **Rejected.** Cancelling within the submission of a retraction: released programs expect the receipt of a broadcast.
 
 **Cost.** One more request for each retraction. If the file records a correction that the desk does not know, or another tip with the secret, the tip is cancelled and the retraction is still sent, because another desk may have published those.

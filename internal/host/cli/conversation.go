@@ -107,7 +107,7 @@ func (command *retractCommand) Run() error {
 	}
 	receipt, err := command.repeatCancellation(max(command.Timeout, minStoreTimeout), file.cancelTip)
 	switch code := client.GetErrorCode(err); {
-	case err == nil && file.lastRevision == 0 && !file.namesOtherTip(receipt.ID):
+	case err == nil && file.lastRevision == 0 && !file.mayHaveOtherCopy(receipt.ID):
 		file.recordRetraction()
 		command.printReceipt(client.Submission{}, receipt)
 		return nil

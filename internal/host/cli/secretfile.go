@@ -54,6 +54,11 @@ type secretFile struct {
 	isRepeatCounted bool
 	// isCancelled: this process has cancelled the tip.
 	isCancelled bool
+	// isNew: this process has created the file.
+	isNew bool
+	// attemptDigest identifies the key and token of a "send". isOnlyAttempt: no earlier one can have stored the tip.
+	attemptDigest string
+	isOnlyAttempt bool
 }
 
 func parseSecretFile(content []byte) (file secretFile, err error) {
@@ -129,7 +134,7 @@ func createSecretFile(path, suffix string, mayExist bool) (secretFile, error) {
 	secret := client.NewSecret()
 	content := string(secret) + "\nsecret_checksum " + computeChecksum(secret) + "\n" + suffix
 	file, _ := parseSecretFile([]byte(content)) // A new secret is well-formed.
-	file.path, file.content, file.isRemovable = path, content, !mayExist
+	file.path, file.content, file.isRemovable, file.isNew = path, content, !mayExist, true
 	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if info, statErr := os.Stat(path); errors.Is(err, os.ErrExist) && statErr == nil && info.Mode().IsRegular() && info.Size() == 0 { // as from mktemp
 		if err = os.Chmod(path, 0o600); err == nil {
@@ -155,13 +160,17 @@ func writeLines(output *os.File, lines string) error {
 	return errors.Join(err, output.Sync(), output.Close())
 }
 
+func computeKeyDigest(key, token string) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%q %q", key, token)))
+}
+
 // selectCounts returns the counts to send with an answer or an amendment. A repeat takes the numbers that the file has reserved
 // for its first attempt, unless a later broadcast has passed them. key may be empty, and is the same broadcast only with the same token.
 func (file *secretFile) selectCounts(key, token string) (linkedCount, lastRevision int) {
 	if key == "" {
 		return file.linkedCount, file.lastRevision
 	}
-	file.keyLine = fmt.Sprintf("%s %.8x\n", unansweredLabel, sha256.Sum256(fmt.Appendf(nil, "%q %q", key, token)))
+	file.keyLine = unansweredLabel + " " + computeKeyDigest(key, token) + "\n"
 	if index := strings.LastIndex(file.content, strings.TrimSpace(file.keyLine)); index >= 0 {
 		earlier, err := parseSecretFile([]byte(file.content[:index]))
 		if file.isRepeatCounted = err == nil && file.linkedCount <= earlier.linkedCount+1 && file.lastRevision <= earlier.lastRevision+1; file.isRepeatCounted {
@@ -176,6 +185,7 @@ func (file secretFile) recordOutcome(submission client.Submission, receipt clien
 	if file.path == "" {
 		return
 	}
+	defer file.finishTipAttempt(submissionErr)
 	if submissionErr != nil && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
 		if content, _ := os.ReadFile(file.path); file.isRemovable && string(content) == file.content { // Another command may have appended its receipt.
 			_ = os.Remove(file.path) // The next command reports a file that remains.
@@ -224,11 +234,6 @@ func (file secretFile) restoreContent() {
 	if _, statErr := os.Stat(file.path); statErr != nil {
 		printRisk(fmt.Sprintf("the secret's file is gone and cannot be written again: %v", err))
 	}
-}
-
-// namesOtherTip reports whether a repeat at another desk has stored a tip with the secret that is not the one with id.
-func (file secretFile) namesOtherTip(id string) bool {
-	return strings.Contains(strings.ReplaceAll(file.content, "tip_id "+id, ""), "tip_id ")
 }
 
 // cancelTip falls back on the tip's ID, for a mistyped secret and for a node of an earlier release.

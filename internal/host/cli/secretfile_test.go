@@ -213,3 +213,50 @@ func TestRetractionIsNotRecordedAsACorrection(t *testing.T) {
 		}
 	}
 }
+
+func TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy(t *testing.T) {
+	tipID := strings.Repeat("a", 64)
+	receipt := `{"id":"` + tipID + `","state":"%s","linked_count":1}`
+	var response, query atomic.Value
+	addresses := map[string]string{}
+	for _, desk := range []string{"A", "B"} {
+		addresses[desk] = apitest.StartServer(t, "0123456789abcdef"+desk, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch request.Method + " " + request.URL.Path {
+			case "GET /v1/status":
+				_, _ = io.WriteString(writer, `{"member_count":5}`)
+			case "DELETE /v1/broadcasts":
+				fmt.Fprintf(writer, receipt, "cancelled")
+			case "POST /v1/broadcasts":
+				if query.Store(request.URL.RawQuery); response.Load() == "stored" {
+					fmt.Fprintf(writer, receipt, "pending")
+				} else {
+					http.Error(writer, fmt.Sprintf(`{"error":%q}`, response.Load()), http.StatusConflict)
+				}
+			default:
+				http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
+			}
+		})).Listener.Addr().String()
+	}
+	for attempts, isRetractionExpected := range map[string]bool{
+		"A:stored": false, "A:outcome_unknown A:stored": false, "A:busy B:stored": false, "A:busy B:outcome_unknown B:busy B:stored": false,
+		"A:outcome_unknown B:stored": true, "A:killed B:stored": true, "A:outcome_unknown A:busy B:stored": true, "A:busy A:outcome_unknown B:stored": true,
+		"A:outcome_unknown B:outcome_unknown B:stored": true, "A:outcome_unknown B:outcome_unknown": true,
+	} {
+		path := filepath.Join(t.TempDir(), "secret")
+		for attempt := range strings.FieldsSeq(attempts) {
+			desk, outcome, _ := strings.Cut(attempt, ":")
+			t.Setenv(addressVariable, addresses[desk])
+			t.Setenv(tokenVariable, "0123456789abcdef"+desk)
+			if response.Store(outcome); outcome != "killed" {
+				Run([]string{"send", "--timeout", "0s", "--idempotency-key", "key", "--secret-file", path, "tip"})
+			} else if _, err := createSecretFile(path, "", true); err != nil {
+				t.Fatal(err)
+			}
+		}
+		response.Store("stored")
+		Run([]string{"retract", "--timeout", "0s", "--secret-file", path})
+		if isSent := strings.Contains(query.Load().(string), "kind=retraction"); isSent != isRetractionExpected {
+			t.Errorf("after %s, a retraction follows the cancellation: %t; expected %t", attempts, isSent, isRetractionExpected)
+		}
+	}
+}

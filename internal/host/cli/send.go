@@ -86,6 +86,10 @@ func (command *sendCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if file.path != "" && command.IdempotencyKey != nil { // Any other command has created its file, and has no repeat.
+		settings, _ := command.loadClientSettings() // broadcastSubmission reports an error.
+		file.startTipAttempt(computeKeyDigest(string(*command.IdempotencyKey), settings.APIToken))
+	}
 	submission := client.Submission{
 		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
 		IsPublic: command.Public, IsLast: command.Last, IsLookup: file.tipID != "",

@@ -143,7 +143,7 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     known = counts && await mergeCounts(secret, counts);
     // A retraction would publish a tip that has not left. Only a correction or a copy, which another desk may have sent, still needs it.
     if (query.kind === 'retraction') ({ cancelledID, hasSuccessors } = await cancelUnsentTip(secret));
-    if (cancelledID && !known.lastRevision && counts.tipIDs.every((tipID) => tipID === cancelledID)) {
+    if (cancelledID && !known.lastRevision && !counts.mayHaveCopies && counts.tipIDs.every((tipID) => tipID === cancelledID)) {
       setState('cancelled', 'The tip had not left this desk, and is erased. Neither it nor the retraction is sent.');
       if (isInDialog()) clearField(id);
       return false;
