@@ -22,6 +22,10 @@ const retryInterval = 200 * time.Millisecond
 
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
+	// HandleStreamFailure, unless it is nil, gets each new reason for which the node cannot continue a stream, such as
+	// a damaged file. The stream reconnects regardless. Set it before the first call.
+	HandleStreamFailure func(message string)
+
 	baseURL    string
 	token      string
 	httpClient *http.Client

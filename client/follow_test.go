@@ -44,6 +44,26 @@ func TestFollowReconnectsAfterAStall(t *testing.T) {
 	})
 }
 
+func TestFollowReportsEachNewFailureOfTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const damaged = ": unavailable \"read archive/0\"\n"
+		bodies := []string{damaged, damaged, ": busy \"joining\"\n", ": keep-alive\n\n", damaged}
+		client := newFakeClient(func(*http.Request) (*http.Response, error) {
+			if len(bodies) == 0 {
+				return scriptedResponse{410, `{"error":"unknown_cursor"}`}.buildResponse()
+			}
+			defer func() { bodies = bodies[1:] }()
+			return scriptedResponse{200, bodies[0]}.buildResponse()
+		})
+		var messages []string
+		client.HandleStreamFailure = func(message string) { messages = append(messages, message) }
+		err := client.Follow(t.Context(), "", nil)
+		if expected := []string{"read archive/0", "read archive/0"}; GetErrorCode(err) != CodeUnknownCursor || !slices.Equal(messages, expected) {
+			t.Errorf("Follow reported %q and returned %v; expected %q", messages, err, expected)
+		}
+	})
+}
+
 func TestFollowReturnsErrorsThatNoRepeatCures(t *testing.T) {
 	otherService := httptest.NewUnstartedServer(http.NotFoundHandler())
 	otherService.Config.ReadHeaderTimeout = time.Second // A TLS hello may contain no line feed.

@@ -40,7 +40,9 @@ func (client *Client) StoreSubmission(ctx context.Context, submission Submission
 	for waitForRetry(ctx) == nil {
 		submission.IsLookup = submission.IsLookup || time.Since(startTime) > maxRepeatAge
 		receipt, err := client.attemptSubmission(ctx, submission)
-		if err == nil || GetErrorCode(err) == CodeSubmissionExpired {
+		if cause, isAnswered := errors.AsType[*Error](firstErr); isAnswered && GetErrorCode(err) == CodeSubmissionExpired {
+			return receipt, fmt.Errorf("%w; the first attempt failed: %s", err, cause.Message)
+		} else if err == nil || GetErrorCode(err) == CodeSubmissionExpired {
 			return receipt, err
 		}
 		if isDefinitive(err) && GetErrorCode(err) != CodeBusy {

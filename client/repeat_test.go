@@ -88,3 +88,17 @@ func TestWaitEndsAtARevokedDesk(t *testing.T) {
 		}
 	})
 }
+
+func TestExpiredSubmissionNamesTheFailureOfItsFirstAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		responses := []scriptedResponse{{200, `{}`}, {503, `{"error":"unavailable","message":"read archive/0"}`}, {409, `{"error":"submission_expired"}`}}
+		client := newFakeClient(func(*http.Request) (*http.Response, error) {
+			defer func() { responses = responses[1:] }()
+			return responses[0].buildResponse()
+		})
+		_, err := client.StoreSubmission(t.Context(), Submission{Payload: []byte("tip")})
+		if GetErrorCode(err) != CodeSubmissionExpired || errors.Is(err, ErrOutcomeUnknown) || !strings.Contains(err.Error(), "archive/0") {
+			t.Errorf("StoreSubmission returned %v; expected CodeSubmissionExpired with the cause", err)
+		}
+	})
+}

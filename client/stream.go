@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 )
 
 // streamBufferSize bounds one line of a stream or a page. An entry has under 12 KiB.
@@ -26,7 +27,7 @@ func (client *Client) Follow(ctx context.Context, after string, handle func(Entr
 // it is nil, gets the cursor after the omitted entries every 15 s. A caller that stores its cursor should
 // store that one too, or it resumes with a GapRetention for entries that it did not need.
 func (client *Client) FollowMatches(ctx context.Context, after string, filter Filter, handle func(Entry) error, handleSkip func(cursor string) error) error {
-	return client.followStream(ctx, after, filter, eventHandler{newDecodingHandler(handle), handleSkip})
+	return client.followStream(ctx, after, filter, eventHandler{handleData: newDecodingHandler(handle), handleSkip: handleSkip})
 }
 
 // FollowEncoded is Follow for a caller that decodes only some entries. handle gets
@@ -39,9 +40,20 @@ func (client *Client) FollowEncoded(ctx context.Context, after string, handle fu
 type eventHandler struct {
 	handleData func(encoded []byte) (cursor string, err error)
 	handleSkip func(cursor string) error
+	// handleLine, unless it is nil, first gets every line.
+	handleLine func(line []byte)
 }
 
 func (client *Client) followStream(ctx context.Context, after string, filter Filter, handler eventHandler) error {
+	var reported string
+	handler.handleLine = func(line []byte) {
+		if quoted, isFailure := bytes.CutPrefix(line, []byte(": "+CodeUnavailable+" ")); !isFailure {
+			reported = ""
+		} else if message, _ := strconv.Unquote(string(quoted)); message != reported && client.HandleStreamFailure != nil {
+			reported = message
+			client.HandleStreamFailure(message)
+		}
+	}
 	for {
 		var err error
 		if after, err = client.followConnection(ctx, after, filter, handler); err != nil {
@@ -82,7 +94,9 @@ func readEvents(stream io.Reader, cursor string, handler eventHandler) (string, 
 		if err != nil {
 			return cursor, nil
 		}
-		line = line[:len(line)-1]
+		if line = line[:len(line)-1]; handler.handleLine != nil {
+			handler.handleLine(line)
+		}
 		if data, isData := bytes.CutPrefix(line, []byte("data: ")); isData {
 			cursor, err = handler.handleData(data)
 		} else if len(line) == 0 && len(eventID) > 0 {

@@ -106,6 +106,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a crash, a tip that was waiting at its desk could not be cancelled](crash-prevents-cancellation.md)
 - [A crash with an immediate restart ended active anonymous channels](crash-restart-ends-channel.md)
 - [A cut-off relay forwarded a cell twice](cut-off-relay-forwards-replays.md)
+- [A damaged chunk of the archive stopped all readers, and nothing reported it](damaged-archive-stops-readers-silently.md)
 - [A damaged claim refused a valid invitation, and was never reported](damaged-claim-is-silent.md)
 - [One changed bit in `directory.db` exhausted the node's memory](damaged-directory-page-exhausts-memory.md)
 - [A damaged last commit was truncated as a torn tail](damaged-last-commit-is-truncated.md)

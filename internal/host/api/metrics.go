@@ -47,7 +47,7 @@ func appendStatusMetrics(buffer []byte, health Status) []byte {
 		{"ready", "1 if the node takes submissions.", ConvertBool(status.IsReady)},
 		{"catching_up", "1 while the log is behind the network.", ConvertBool(status.IsCatchingUp)},
 		{"storage_failed", "1 if the latest write to the data directory failed.", ConvertBool(health.StoreError != nil)},
-		{"log_unreadable", "1 if a read of the log has failed recently.", ConvertBool(health.ReadError != nil)},
+		{"log_unreadable", "1 if a read of the log, the archive, the pins or the watches has failed recently.", ConvertBool(health.ReadError != nil)},
 		{"chain_epoch", "Number of the newest appointment of directories, or 0.", float64(status.Chain.Epoch)},
 		{"chain_fresh", "1 while new checkpoints arrive.", ConvertBool(status.Chain.IsFresh)},
 		{"chain_height", "Height of the newest checkpoint.", float64(status.Chain.Height)},

@@ -90,7 +90,7 @@ func convertStatus(status Status) client.Status {
 	if status.ReadError != nil {
 		converted.Warnings = append(converted.Warnings, client.Warning{
 			Code: "log_unreadable",
-			Message: "this node cannot read its log, which can delay deliveries and keep broadcasts pending: " +
+			Message: "this node cannot read its log or a file beside it, which can stop readers, delay deliveries and keep broadcasts pending: " +
 				status.ReadError.Error(),
 		})
 	}

@@ -46,6 +46,7 @@ func (command *forwardCommand) Run() error {
 	ctx, stop := newSignalContext()
 	defer stop()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	nodeClient.HandleStreamFailure = func(message string) { logger.Warn("the node cannot continue the stream for now", "error", message) }
 	statusCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	if _, err := nodeClient.GetStatus(statusCtx); isNodeDown(err) {

@@ -77,6 +77,7 @@ func (command *tailCommand) Run() error {
 	if err := output.Flush(); err != nil {
 		return err
 	}
+	nodeClient.HandleStreamFailure = func(message string) { printRisk("the node cannot continue the stream for now: " + message) }
 	return nodeClient.FollowMatches(ctx, cursor, filter, func(entry client.Entry) error {
 		return cmp.Or(printEntry(entry), output.Flush())
 	}, nil)

@@ -3,6 +3,7 @@ package conversation
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,4 +29,20 @@ func TestArchiveThatStopsRetentionIsReported(t *testing.T) {
 	checkNoError(t, os.Remove(path))
 	f.removeBefore(end)
 	waitUntil(t, "the end of the error", func() bool { return f.Err() == nil })
+}
+
+func TestDamagedFileThatStopsReadersIsReported(t *testing.T) {
+	for _, name := range []string{filepath.Join("archive", "0"), "pins", "watches"} {
+		f := newFixture(t)
+		f.appendUnindexed(f.signFrame(drawSecret(), frameRetraction, 1, 9))
+		f.expireEntries(f.signFrame(drawSecret(), frameTip, 0, 9))
+		checkNoError(t, f.ReadErr())
+		checkNoError(t, os.WriteFile(filepath.Join(f.directory, name), []byte("damaged"), 0o600))
+		f.reopenLog()
+		_, _, entryErr := f.ReadEntries("", 100)
+		_, watchErr := f.ListWatches()
+		if err := f.ReadErr(); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("with a damaged %s, readers got %v and %v, and ReadErr is %v; expected it to name the file", name, entryErr, watchErr, err)
+		}
+	}
 }

@@ -33,7 +33,7 @@ func (log *Log) getCopies() *copies {
 	}
 	pins, pinErr := log.Store.ListPins()
 	amendments, isMigrationDue, amendmentErr := log.ListAmendments()
-	log.copies = &copies{map[authorKey]*framedEntry{}, map[authorKey]*framedEntry{}, pinErr, amendmentErr, isMigrationDue}
+	log.copies = &copies{map[authorKey]*framedEntry{}, map[authorKey]*framedEntry{}, log.recordFileFailure(pinErr), log.recordFileFailure(amendmentErr), isMigrationDue}
 	for _, pin := range pins {
 		// A pinned amendment gets a nil tip, so that a later amendment is retained too.
 		if f := log.getFrame(pin.Message); f != nil && f.kind == frameTip {

@@ -35,6 +35,7 @@ type Log struct {
 	copies *copies
 	// retainMutex guards changes of archivedBudgets.
 	archivedBudgets atomic.Pointer[archivedBudgets]
+	lastFileFailure atomic.Pointer[fileFailure]
 	index           index
 	frames          recent.Map[message.ID, *frame]
 }

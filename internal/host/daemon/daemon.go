@@ -196,7 +196,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		getInvalidRosterCount: daemon.updater.invalidCount.Load, recordReport: daemon.outboxWriter.recordReport, fail: fail,
 		getKeyWarnings:  daemon.rotator.getWarnings,
 		getOutboxError:  daemon.outboxWriter.getError,
-		getReadError:    daemon.store.ReadErr,
+		getReadError:    daemon.conversationLog.ReadErr,
 		listCauses:      daemon.diagnoser.ListWarnings,
 		editWarnings:    daemon.editWarnings,
 		earlierRuns:     daemon.earlierRuns,

@@ -22,7 +22,7 @@ const textByWarningCode = {
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
   too_few_relays: 'Too few desks of this network relay tips to hide which desk sent one. Tell the operator.',
   delay_too_high: 'This computer’s connection has too much delay for anonymous tips. Use another connection, or tell the operator.',
-  log_unreadable: 'Treecast cannot read its stored tips, so tips may be late or stay pending. Run “treecast status” for the cause.',
+  log_unreadable: 'Treecast cannot read its stored tips, so new tips may not appear, and yours may stay pending. Run “treecast status” for the cause.',
   key_file_not_written: 'Treecast cannot write its key file, so it cannot erase old keys. Run “treecast status” for the cause.',
   onion_key_missing: 'This computer has lost a key, and cannot pass on other desks’ tips. Run “treecast status” for the cause.',
   onion_key_overdue: '',
