@@ -100,6 +100,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: A corrupt leader can stop the chain until the next epoch](corrupt-leader-splits-logs.md)
 - [A corrupt monitor could prolong or mark a channel, and keeps its role](corrupt-monitor-prolongs-channels.md)
 - [Roster updates aligned all cover windows](cover-windows-synchronized.md)
+- [The CPU metric showed which desk had sent a tip, and when](cpu-metric-records-send.md)
 - [Accepted IDs outlasted their erasure](crash-after-acceptance-keeps-id.md)
 - [A crash lost the charge of a channel's last window](crash-loses-charges.md)
 - [A crash during a write on a full disk lost the erasure's reserve](crash-loses-erasure-reserve.md)

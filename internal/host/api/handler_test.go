@@ -206,15 +206,7 @@ func TestMetricsDoNotMarkASender(t *testing.T) {
 		},
 	}
 	fixture := newFixture(t, backend)
-	readNodeMetrics := func() string {
-		var lines []string
-		for line := range strings.Lines(fixture.sendRequest("GET", "/metrics", "").Body.String()) {
-			if !strings.Contains(line, "process_") {
-				lines = append(lines, line)
-			}
-		}
-		return strings.Join(lines, "")
-	}
+	readNodeMetrics := func() string { return fixture.sendRequest("GET", "/metrics", "").Body.String() }
 	before := readNodeMetrics()
 	for _, expected := range []string{
 		"# TYPE treecast_ready gauge\ntreecast_ready 1\n",

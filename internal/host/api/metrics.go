@@ -31,11 +31,11 @@ func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	writeBatch(writer, appendStatusMetrics(appendProcessMetrics(nil), status))
+	writeBatch(writer, appendStatusMetrics(nil, status))
 	return nil
 }
 
-// appendStatusMetrics omits PendingCount: metrics are stored elsewhere for a long
+// appendStatusMetrics omits PendingCount and the process's CPU time and memory: metrics are stored elsewhere for a long
 // time, and must not show that this node has sent something.
 func appendStatusMetrics(buffer []byte, health Status) []byte {
 	health = omitChannelCheck(health)
