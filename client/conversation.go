@@ -132,6 +132,11 @@ func (client *Client) ListReplies(ctx context.Context, secret Secret, after stri
 	return list, nil
 }
 
+// GetTipStatus returns the Status and Amendment of the tip with authorKey, even if the log has dropped that tip.
+func (client *Client) GetTipStatus(ctx context.Context, authorKey string) (Annotation, error) {
+	return getJSON[Annotation](ctx, client, "/v1/authors/"+url.PathEscape(authorKey), nil)
+}
+
 // CancelBroadcast erases a pending broadcast. If it may have left the node, the error is CodeNotCancellable.
 func (client *Client) CancelBroadcast(ctx context.Context, id string) (Receipt, error) {
 	return requestJSON[Receipt](ctx, client, http.MethodDelete, "/v1/broadcasts/"+url.PathEscape(id), nil)

@@ -683,6 +683,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The key that replaced a stolen one could be in the stolen directory](stale-draft-becomes-new-key.md)
 - [A tip that was submitted just after a freeze carried the old hour](stale-hour-after-freeze.md)
 - [A desk that restarted during its catch-up skipped the rest](stale-mark-skips-history.md)
+- [A repeated post turned a retracted item back into a live tip](stale-post-undoes-retraction.md)
 - [A relay with a lost host's longer roster served a revoked desk](stale-relay-serves-revoked-desk.md)
 - [The floor passed a tip before its acceptance](stall-counts-towards-history.md)
 - [After a stall, a leader on a thin uplink caused the next one](stalled-leader-repeats-whole-entries.md)

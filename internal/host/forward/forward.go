@@ -89,8 +89,12 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		if entry.Gap != nil {
 			forwarder.Logger.Warn("tips may be missing from the feed", "gap", entry.Gap.Kind, "cursor", nextCursor)
 		}
+		getEntry := func() client.Entry {
+			refreshStatus(ctx, forwarder.Node, &entry)
+			return entry
+		}
 		// Users skip the entry by writing the logged cursor to the file.
-		if err := forwarder.Webhook.postUntilAccepted(ctx, entry, forwarder.Logger.With("cursor", nextCursor)); err != nil {
+		if err := forwarder.Webhook.postUntilAccepted(ctx, getEntry, forwarder.Logger.With("cursor", nextCursor)); err != nil {
 			return err
 		}
 		return file.storeCursor(nextCursor)

@@ -93,7 +93,7 @@ func TestRetractionOfAPostedTipIsPostedAfterRetention(t *testing.T) {
 		"1": `data: {"cursor":"2","id":"other","author_key":"bb","kind":"retraction","is_unmatched":true}` + "\n\n" +
 			`data: {"cursor":"3","id":"retraction","author_key":"aa","kind":"retraction","is_unmatched":true}`,
 	}
-	node := apitest.StartServer(t, "token", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	node := apitest.StartServer(t, "token", refuseLookups(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.WriteString(writer, eventsByCursor[request.URL.Query().Get("after")]+"\n\ndata: malformed\n")
 	}))
 	for isFileLost, expected := range map[bool][]string{false: {"tip", "retraction"}, true: {"tip", "other", "retraction"}} {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -15,6 +16,17 @@ import (
 	"treecast/internal/testutil/apitest"
 )
 
+// refuseLookups is a node with handler that stores no entry and no status.
+func refuseLookups(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if directory, name := path.Split(request.URL.Path); directory == "/v1/authors/" || directory == "/v1/messages/" && name != "stream" {
+			http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
+		} else {
+			handler(writer, request)
+		}
+	}
+}
+
 // collectKeys runs forwarder against a node with handler until that fails, and returns the idempotency keys that it has posted.
 func collectKeys(t *testing.T, forwarder Forwarder, handler http.HandlerFunc) (keys []string) {
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
@@ -23,7 +35,7 @@ func collectKeys(t *testing.T, forwarder Forwarder, handler http.HandlerFunc) (k
 	var err error
 	forwarder.Webhook, err = NewWebhook(receiver.URL, FormatJSON, nil)
 	checkNoError(t, err)
-	forwarder.Node, forwarder.Logger = client.New(apitest.StartServer(t, "token", handler).URL, "token"), slog.New(slog.DiscardHandler)
+	forwarder.Node, forwarder.Logger = client.New(apitest.StartServer(t, "token", refuseLookups(handler)).URL, "token"), slog.New(slog.DiscardHandler)
 	forwarder.CursorPath = cmp.Or(forwarder.CursorPath, filepath.Join(t.TempDir(), "cursor"))
 	t.Log("the forwarder ended with", forwarder.Run(t.Context()))
 	receiver.Close()

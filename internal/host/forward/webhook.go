@@ -90,10 +90,10 @@ func encodeJSON[Body client.Entry | ninjsItem](body Body) []byte {
 }
 
 // postUntilAccepted repeats the request after every failure, because a refusal can be a wrong setting
-// of the receiver. It returns nil or the error of ctx.
-func (webhook *Webhook) postUntilAccepted(ctx context.Context, entry client.Entry, logger *slog.Logger) error {
+// of the receiver. It calls getEntry before each attempt, and returns nil or the error of ctx.
+func (webhook *Webhook) postUntilAccepted(ctx context.Context, getEntry func() client.Entry, logger *slog.Logger) error {
 	for delay, attemptCount := minRetryDelay, 1; ; delay, attemptCount = min(2*delay, maxRetryDelay), attemptCount+1 {
-		retryAfter, err := webhook.postEntry(ctx, entry)
+		retryAfter, err := webhook.postEntry(ctx, getEntry())
 		if err == nil {
 			if attemptCount > 1 {
 				logger.Info("the webhook has accepted the entry", "attempt_count", attemptCount)

@@ -50,7 +50,7 @@ func TestEveryFailureIsRepeatedWithTheSameRequest(t *testing.T) {
 			return response, nil
 		})
 		var log strings.Builder
-		checkNoError(t, webhook.postUntilAccepted(t.Context(), entry, slog.New(slog.NewTextHandler(&log, nil))))
+		checkNoError(t, webhook.postUntilAccepted(t.Context(), func() client.Entry { return entry }, slog.New(slog.NewTextHandler(&log, nil))))
 		if expected := []float64{0, 0.25, 0.75, 1.75, 3.75, 67.75, 367.75, 382.75, 397.75}; !slices.Equal(attemptSeconds, expected) {
 			t.Errorf("the attempts are at %v s; expected %v", attemptSeconds, expected)
 		}
