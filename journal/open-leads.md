@@ -30,7 +30,6 @@ From reading, unless a run is named:
 
 - After over 32 revocations since a backup, `recover` omitted the earliest invitees in one run, so an import may invite them again.
 - A relay that joins and becomes a reader within skipped rosters is not counted by `appoint`, which could hide a loss. The margin for samples of 128 relays has not run on processes.
-- After a crash, `shrinkReserve` may release space that uncounted amendments need.
 - A retraction from another desk left a deferred correction pending, in one run.
 - One run of `forward --watch '*'` stalled for about 110 s and missed its tip, on the old build and the new one. It did not recur.
 

@@ -102,6 +102,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Roster updates aligned all cover windows](cover-windows-synchronized.md)
 - [The CPU metric showed which desk had sent a tip, and when](cpu-metric-records-send.md)
 - [Accepted IDs outlasted their erasure](crash-after-acceptance-keeps-id.md)
+- [After a crash, the reserve had no room for the last amendments](crash-leaves-amendments-uncounted.md)
 - [A crash lost the charge of a channel's last window](crash-loses-charges.md)
 - [A crash during a write on a full disk lost the erasure's reserve](crash-loses-erasure-reserve.md)
 - [After a crash, a tip that was waiting at its desk could not be cancelled](crash-prevents-cancellation.md)

@@ -297,3 +297,33 @@ func TestRetentionWorksWithoutAFreeInode(t *testing.T) {
 		requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 0)
 	})
 }
+
+func TestReserveHoldsTheAmendmentsThatPrecedeACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := quotaFileSystem{newMemoryFileSystem(), 8 << 20}
+		options := Options{RetentionAge: time.Hour, files: files}
+		store := openStore(t, testDirectory, options)
+		var amendments []Entry
+		for index := range 300 {
+			amendments = append(amendments, Entry{Message: newAmendment(t, index)})
+			store.Log().AppendMessage(amendments[index].Message, 0)
+		}
+		appendMessages(store.Log(), 10, 4096)
+		advanceTime(time.Second)
+		expectedSize := store.log.root.segments[0].AmendmentSize
+		killStore(t, store, files.memoryFileSystem)
+		store = openStore(t, testDirectory, options)
+		defer func() { _ = store.Close() }()
+		recoveredSize := store.log.root.segments[0].AmendmentSize
+		store.SetArchiver(func(context.Context, inbox.Position, inbox.Position) ([]inbox.Position, error) {
+			store.WriteChunk(0, amendments)
+			return nil, nil
+		})
+		appendMessages(store.Log(), 3000, 4096) // This fills the disk.
+		advanceTime(time.Minute)
+		allowRetention(store.Log(), clock.Network(2*time.Hour))
+		advanceTime(time.Minute)
+		requireEqual(t, "retention has removed the amendments", store.Log().Start() >= 300, true)
+		requireEqual(t, "AmendmentSize after the crash", recoveredSize, expectedSize)
+	})
+}

@@ -190,6 +190,7 @@ func (log *diskLog) recoverSegment(last *segment) error {
 	}
 	log.markLostEntries(*last, entries)
 	if count > int(last.Count) {
+		last.AmendmentSize += log.measureAmendments(*last, entries[last.Count:])
 		last.Count = uint32(count)
 		last.Size = max(last.Size, entries[count-1].getEndOffset())
 		last.LastAppendTime = max(last.LastAppendTime, entries[count-1].appendTime)

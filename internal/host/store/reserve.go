@@ -88,7 +88,7 @@ func (log *diskLog) getRequiredReserveSize(batch []logEntry) int64 {
 }
 
 // getArchiveReserveSize covers a copy of the last chunk and the amendments of the log and of batch. One part in
-// retentionGranularity of the log is added for the amendments that a crash or an earlier release has left uncounted.
+// retentionGranularity of the log is added for the amendments that an earlier release has left uncounted.
 func (log *diskLog) getArchiveReserveSize(batch []logEntry) int64 {
 	log.archive.mutex.Lock()
 	size := log.archive.chunkSize
@@ -102,6 +102,25 @@ func (log *diskLog) getArchiveReserveSize(batch []logEntry) int64 {
 		size += listed.AmendmentSize + listed.Size/retentionGranularity
 	}
 	return min(size, maxArchiveReserveSize)
+}
+
+// measureAmendments returns the part of segment.AmendmentSize for entries, which recovery has found after the manifest's
+// count. It includes the records that it cannot read, since they may become readable again.
+func (log *diskLog) measureAmendments(listed segment, entries []indexEntry) (amendmentSize int64) {
+	buffer := make([]byte, ioBufferSize)
+	var windowStart, windowEnd int64
+	for _, entry := range entries {
+		if offset := int64(entry.offset); offset < windowStart || entry.getEndOffset() > windowEnd {
+			windowStart, windowEnd = offset, offset+ioBufferSize
+			_ = readRange(log.files, log.getPath(listed.getName(segmentSuffix)), offset, buffer) // An unread record fails its checksum.
+		}
+		if stored, size := decodeRecord(log.options.Network, buffer[int64(entry.offset)-windowStart:][:entry.size], listed.Seed); size == 0 {
+			amendmentSize += int64(entry.size)
+		} else {
+			amendmentSize += stored.getAmendmentSize()
+		}
+	}
+	return amendmentSize
 }
 
 // isReserveShort holds after an upgrade on a full disk, for example.

@@ -33,7 +33,7 @@ type segment struct {
 	// Size is the offset after the last record.
 	Size           int64
 	LastAppendTime clock.Network
-	// AmendmentSize is the least size of the records that claim to be amendments. Earlier releases stored 0, and a crash can lose the last ones.
+	// AmendmentSize is the least size of the records that claim to be amendments. Earlier releases stored 0.
 	AmendmentSize int64
 }
 
