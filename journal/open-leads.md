@@ -21,7 +21,6 @@ From reading, unless a run is named:
 
 From reading:
 
-- An old epoch's conflict is verified with the present directories by their indexes. It may be refused if its signers stay but change their indexes.
 - `appoint` ignores the relays of a roster that a restored registry has never seen, and may then rule out a loss too early.
 
 ## From the independent tests of the fixes after 3a421ae9

@@ -527,6 +527,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A renewed tip whose listing lay in a gap stayed in the pool](renewal-from-a-gap-stays-pooled.md)
 - [A renewed tip hid its undelivered predecessor](renewal-hides-failed-predecessor.md)
 - [An honest desk renewed a tip for an earlier hour, and nodes delivered it twice](renewal-lowers-hour-and-duplicates-tip.md)
+- [An appointment that reordered the directories hid an earlier fork](reordered-directories-hide-fork.md)
 - [A reordered search misplaced gaps, and exceeded its limit](reordered-search-misplaces-gaps.md)
 - [A repeated correction was counted after its own first attempt](repeat-counts-its-own-attempt.md)
 - [The repeat of a correction reported the previous revision](repeat-gets-stale-revision.md)

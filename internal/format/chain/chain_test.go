@@ -119,6 +119,30 @@ func TestConflictOfReappointedDirectoriesStaysValidBelowTheFloor(t *testing.T) {
 	}
 }
 
+func TestConflictStaysValidIfItsSignersChangeTheirIndexes(t *testing.T) {
+	kept := signCheckpoint(0, 0, 1, 2)
+	conflict := chain.Conflict{Abandoned: signCheckpoint(2, 0, 1, 2).GetSignedHeader(), Rival: kept.GetSignedHeader()}
+	second := signEpoch(t, signEpoch(t, nil, chain.Header{}, 0, 1, 2, 3), kept.Header, 0, 1, 2, 3)
+	base := chain.Header{Epoch: 2, Listed: chain.Range{First: 3, End: 3}, ReplicatedEnd: 3, Floor: 2}
+	for _, members := range [][]int{{3, 2, 1, 0}, {4, 0, 1, 2}, {0, 1, 2, 3, 4, 5}} {
+		if !signEpoch(t, second, base, members...).VerifyConflict(network, &conflict) {
+			t.Errorf("an epoch with the members %v refuses a conflict that three of them have signed", members)
+		}
+	}
+	repeated := conflict
+	repeated.Rival.Signatures[2].Value = repeated.Rival.Signatures[1].Value
+	short := conflict
+	short.Rival.SignatureCount = 2
+	for _, invalid := range []chain.Conflict{repeated, short} {
+		if signEpoch(t, second, base, 3, 2, 1, 0).VerifyConflict(network, &invalid) {
+			t.Error("the epoch takes a header that only two directories have signed")
+		}
+	}
+	if signEpoch(t, second, base, 3).VerifyConflict(network, &conflict) {
+		t.Error("the epoch takes a conflict that retired keys have signed")
+	}
+}
+
 func TestEpochRefusesSetsThatOneDirectoryCanFork(t *testing.T) {
 	for expected, members := range map[string][]int{"has 3 directories": {0, 1, 2}, "has 0 directories": {}, "twice": {0, 1, 2, 2}} {
 		if _, err := chain.SignEpoch(operator, 0, nil, chain.Header{}, chain.IndexInherited, listDirectories(members...)); err == nil || !strings.Contains(err.Error(), expected) {

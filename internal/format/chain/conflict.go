@@ -1,6 +1,13 @@
 package chain
 
-import "treecast/internal/format/keys"
+import (
+	"slices"
+
+	"treecast/internal/format/keys"
+)
+
+// minGroupQuorum is the quorum of 4 directories. It exceeds the 2 that can fork the chain of any epoch.
+const minGroupQuorum = 3
 
 // Conflict is two headers of one epoch that no chain has both of. It proves that the directories have signed two branches.
 type Conflict struct {
@@ -41,10 +48,27 @@ func (epoch *Epoch) VerifyConflict(network keys.NetworkID, conflict *Conflict) b
 	if term.ID == 0 {
 		return false
 	}
+	isSigned := func(checkpoint *Checkpoint) bool { return term.verifyQuorum(network, checkpoint) == nil }
 	if terms := epoch.ListTermsFrom(term.ID); len(term.Directories) == 0 || len(terms) > 1 && terms[1].Start.isHandover() {
-		term = epoch.GetTerm()
+		isSigned = func(checkpoint *Checkpoint) bool { return epoch.GetTerm().hasSignedEarlier(network, checkpoint) }
 	}
-	return abandoned.Contradicts(rival) && term.verifyQuorum(network, abandoned) == nil && term.verifyQuorum(network, rival) == nil
+	return abandoned.Contradicts(rival) && isSigned(abandoned) && isSigned(rival)
+}
+
+// hasSignedEarlier is verifyQuorum for a checkpoint of an earlier term, in which the directories may have had other indexes.
+// It takes minGroupQuorum signatures of 6 directories too, because that term may have had only 4.
+func (term Term) hasSignedEarlier(network keys.NetworkID, checkpoint *Checkpoint) bool {
+	quorum, input := min(term.GetQuorum(), minGroupQuorum), getSignatureInput(network, checkpoint.hash)
+	unmatched, signerCount := slices.Clone(term.Directories), 0
+	for offset, signed := range checkpoint.Signatures {
+		if signerCount+len(checkpoint.Signatures)-offset < quorum {
+			return false
+		}
+		if index := slices.IndexFunc(unmatched, func(directory Directory) bool { return directory.Key.Verify(input, signed.Value[:]) }); index >= 0 {
+			unmatched, signerCount = slices.Delete(unmatched, index, index+1), signerCount+1
+		}
+	}
+	return signerCount >= quorum && checkpoint.Validate() == nil
 }
 
 // ContinuesHistory reports whether header follows the listings of previous, and no others.
