@@ -15,7 +15,6 @@ From reading, unless a run is named:
 From reading, unless a run is named:
 
 - `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
-- While a node changes to a new epoch, it takes honest neighbors' heads for useless. It may then count as current with a head that is up to 32 heights old.
 
 ## From a review of the fixes
 

@@ -157,6 +157,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The web inbox's reads could be replayed after a restart](envelope-read-is-replayed.md)
 - [An epoch started after heights that had no quorum](epoch-after-an-unsigned-height.md)
 - [An epoch below the nodes' floor reordered a channel and left tips pending](epoch-below-the-floor.md)
+- [A node that was changing its epoch counted as current with an old head](epoch-change-takes-heads-for-useless.md)
 - [An epoch needed a checkpoint that only colluders held](epoch-needs-withheld-checkpoint.md)
 - [`appoint` right after `recover` stopped the service](epoch-undoes-recovery.md)
 - [Desks disagreed on two corrections with the same revision](equal-revisions-divide-desks.md)

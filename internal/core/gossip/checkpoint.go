@@ -154,7 +154,7 @@ func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wi
 		previousHeight := gossip.Inbox.Chain.Head().Height
 		isValid := gossip.receiveCheckpoints(now, frame.Heads)
 		height := gossip.Inbox.Chain.Head().Height
-		isUseless := !isValid || height == previousHeight && neighbor.status.Height > height+1
+		isUseless := !isValid || height == previousHeight && neighbor.status.Height > height+1 && gossip.Inbox.TakesCheckpoints()
 		if isUseless {
 			neighbor.status.Height = min(neighbor.status.Height, height) // Only its next Status causes another request.
 			state.firstHeight = min(state.firstHeight, height)
@@ -239,7 +239,7 @@ func (gossip *Gossip) pullHead(now clock.Local) {
 			source = neighbor
 		}
 	}
-	if source == nil {
+	if source == nil || !gossip.Inbox.TakesCheckpoints() { // A neighbor serves each height only once.
 		return
 	}
 	dueAt := trustedAt

@@ -180,9 +180,12 @@ func (inbox *Inbox) AddListed(now clock.Instant, added *message.Message) Result 
 	return inbox.Add(now, added)
 }
 
+// TakesCheckpoints is false while the inbox restores its state or changes its branch. HandleCheckpoint then ignores every checkpoint.
+func (inbox *Inbox) TakesCheckpoints() bool { return !inbox.IsRestoring() && inbox.change.epoch == nil }
+
 // HandleCheckpoint verifies a checkpoint of any height, and applies its verdicts.
 func (inbox *Inbox) HandleCheckpoint(now clock.Instant, checkpoint *chain.Checkpoint) error {
-	if inbox.now = inbox.selectTime(now); inbox.IsRestoring() || inbox.change.epoch != nil {
+	if inbox.now = inbox.selectTime(now); !inbox.TakesCheckpoints() {
 		return nil
 	}
 	previous, previousHead, wasFresh := inbox.Chain.Head(), inbox.Chain.GetHeadCheckpoint(), inbox.Chain.IsFresh(now.Local)
