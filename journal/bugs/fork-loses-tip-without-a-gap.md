@@ -9,7 +9,7 @@
 **Fix.** The proof is a pair of signed headers of one epoch that contradict each other (`chain.Conflict`), which every node can verify alone and nobody can forge without a quorum's keys.
 
 - A node keeps the head after which it has skipped heights, and compares it with the checkpoints that it takes next. It reports the pair if a tip of its branch leaves the pool unlisted, lies below its floor, or was never fetched.
-- If the floor has passed that head, the node shows it to its neighbors. Each keeps the last 64 heads that followed a stall of the chain. Most relays confirm only one branch at a time, so the prevailing one has stalled while the other accepted tips, and its next head is later than the holder's but no higher.
+- If the floor has passed that head, the node shows it to its neighbors. Each keeps heads that followed a stall of the chain. Most relays confirm only one branch at a time, so the prevailing one has stalled while the other accepted tips, and its next head is later than the holder's but no higher.
   The holder then also offers its tips again, which saves them while their hour is open.
 
 | Option | Verdict |
@@ -23,9 +23,12 @@ Such a conflict now counts, but causes at most two gaps, which end with that dir
 
 **Third fix.** An epoch also dropped an earlier one's keys if it appointed the same directories again, as a review found. Nodes now verify such a conflict with the present keys, which could forge one of the present epoch anyway (`TestConflictOfReappointedDirectoriesStaysValidBelowTheFloor`).
 
+**Fourth fix.** Nodes kept only the last 64 stalls, so ordinary elections displaced the proof, and one corrupt directory could do that in about an hour. They now also keep the 64 longest of the earlier ones.
+A restoration stalls the chain from its snapshot until the restart, which is usually far longer (`TestShorterStallsDoNotDisplaceTheProofOfAFork`). Signers that [change their indexes](reordered-directories-hide-fork.md) now count too.
+
 **Tests.** `TestTipOfAnAbandonedBranchIsListedAgainOrCausesAGap`, `TestPeerThatIsAwayDuringTheReportOfAForkGetsOneGap`, `TestOnlyTwoSignedHeadersOfDifferentBranchesCauseAGap`, and on real processes `TestTipOfAnAbandonedBranchIsListedAgainAndReported`, which needs `-long`.
 
-**Cost.** Version 4 of the manifest, which grows by 2.5 KB and by 0.6 KB per stall, up to 64. An extension field of the frame. The gap has no start, and the holders record it too. After a real fork, any member with a header of each branch can cause that gap, even if no tip was lost.
+**Cost.** Version 4 of the manifest, which grows by 2.5 KB and by 0.6 KB per stall, up to 128. An extension field of the frame. The gap has no start, and the holders record it too. After a real fork, any member with a header of each branch can cause that gap, even if no tip was lost.
 
 **What no node can learn.** The loss itself cannot be prevented, because two quorums of four share only two directories. These cases also leave no gap:
 
@@ -33,9 +36,13 @@ Such a conflict now counts, but causes at most two gaps, which end with that dir
 - The holder returns after the signing keys are retired: a single directory has handed over to other keys, or two further appointments have replaced the signers and the floor has passed that epoch.
   Its report is then exactly what those keys can forge without any fork. A rule that gives a gap in one case gives it in the other, and keys are retired so that their thieves can cause none.
 
-**Open.** The holder returns below the floor, and no stall contradicts its head: 64 later stalls have displaced that one, a crash has lost it, or the prevailing branch was already higher, as two corrupt directories can arrange.
-No node keeps enough of the chain below the floor to compare an arbitrary head with it. Only the directories' index could, which is the second option above.
+**Open.** The holder returns below the floor, and no stall contradicts its head: 64 later stalls and 64 longer ones have displaced that one, a crash has lost it, or the prevailing branch was already higher, as two corrupt directories can arrange.
+
+No rule for the present messages closes that. Any stall can hide a fork, and their number has no bound, so a node with bounded storage has forgotten some. A head from such a time then looks the same whether or not it was abandoned.
+The node can ignore it, which is this bug, or record a gap. But every desk that returns beyond the history shows such a head. All desks would get a gap for each of those returns, and any member could cause more.
+
+Only the directories' index decides the question for any head, by its `IndexHash`. That needs a new wire version: gossip must carry the head to the directories, and a quorum must sign that it is abandoned.
 By reading, a report whose head lies in the future also hides those of a second fork in the same epoch until that date. That takes a forging quorum, or two forks and a step back of network time.
-`TestHolderThatReturnsBelowTheFloorAfter64StallsCausesAGap` is expected to fail.
+`TestHolderThatReturnsBelowTheFloorAfter128LongerStallsCausesAGap` is expected to fail.
 
 **Measured.** `radio-desks.toml` with 150 peers and the seeds 1 to 3 has no fork, and gave the same deliveries, latencies and bytes per payload byte before and after the first fix.

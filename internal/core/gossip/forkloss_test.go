@@ -124,12 +124,17 @@ func TestPeerThatIsAwayDuringTheReportOfAForkGetsOneGap(t *testing.T) {
 	}
 }
 
-func TestHolderThatReturnsBelowTheFloorAfter64StallsCausesAGap(t *testing.T) {
+// returnAfterStalls has a holder return below the floor, after a fork that stalled the chain for over forkDuration, and
+// stallCount later stalls of 8 s. It returns an error if its tip is lost without a gap.
+func returnAfterStalls(t *testing.T, forkDuration time.Duration, stallCount int) error {
 	n := newNetwork(t)
 	lost := n.signChain(1)[0]
 	releasedAt := n.forkChain(lost)
+	n.isChainStopped = true
+	n.run(forkDuration)
+	n.isChainStopped = false
 	n.release(n.getDirectory(), n.signSingles(3)...)
-	for range 66 {
+	for range stallCount {
 		n.run(5 * time.Second)
 		n.isChainStopped = true
 		n.run(8 * time.Second)
@@ -139,9 +144,21 @@ func TestHolderThatReturnsBelowTheFloorAfter64StallsCausesAGap(t *testing.T) {
 	n.run(5 * time.Second)
 	n.start(0)
 	n.run(30 * time.Second)
-	var violation error
 	if checked := n.peers[1]; !checked.hasMessage(lost) && !checked.hasGapAt(releasedAt) {
-		violation = errors.New("peer 1 has neither the tip nor a gap")
+		return errors.New("peer 1 has neither the tip nor a gap")
 	}
-	knownbug.ExpectFailure(t, "fork-loses-tip-without-a-gap", violation)
+	return nil
+}
+
+func TestShorterStallsDoNotDisplaceTheProofOfAFork(t *testing.T) {
+	if err := returnAfterStalls(t, 30*time.Second, 200); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestHolderThatReturnsBelowTheFloorAfter128LongerStallsCausesAGap(t *testing.T) {
+	if err := returnAfterStalls(t, 0, 120); err != nil {
+		t.Errorf("after 120 stalls: %v", err)
+	}
+	knownbug.ExpectFailure(t, "fork-loses-tip-without-a-gap", returnAfterStalls(t, 0, 130))
 }

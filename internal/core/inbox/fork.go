@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -13,7 +14,9 @@ import (
 // Bounds of Forks.
 const (
 	maxSkippedHeadCount = 8
-	maxResumptionCount  = 64
+	// The node keeps the latest resumptions, and of the earlier ones those after the longest stalls. A restoration
+	// of most hosts stalls the chain for longer than an election does, or than one corrupt directory can.
+	latestResumptionCount, longestResumptionCount = 64, 64
 	// A skipped head below the floor is shown to the neighbors while this many heads arrive, which takes at least a minute.
 	skippedHeadLifetime = 256
 )
@@ -25,7 +28,7 @@ const (
 type Forks struct {
 	// Skipped are the heads after which this node has missed checkpoints, until it knows that they are ancestors of the present one.
 	Skipped []SkippedHead
-	// Resumptions are the latest heads that followed a stall, oldest first.
+	// Resumptions are heads that followed a stall, oldest first.
 	Resumptions []chain.SignedHeader
 	// Own has the head of a branch that this node has left, until the messages of that are listed again.
 	Own chain.Conflict
@@ -59,9 +62,17 @@ func (inbox *Inbox) recordSkip(previous *chain.Checkpoint) {
 // and another branch needs one more to have a message accepted.
 func (inbox *Inbox) recordResumption(previous *chain.Header, head *chain.Checkpoint) {
 	if kept := &inbox.forks.Resumptions; head.Time.Sub(previous.Time).Seconds() > follower.EffectDelay.Seconds()*float64(head.Height-previous.Height+1) {
-		*kept = append((*kept)[max(len(*kept)+1-maxResumptionCount, 0):], head.GetSignedHeader())
+		if *kept = append(*kept, head.GetSignedHeader()); len(*kept) > latestResumptionCount+longestResumptionCount {
+			shortest := slices.Index(*kept, slices.MinFunc((*kept)[:len(*kept)-latestResumptionCount], compareStalls))
+			*kept = slices.Delete(*kept, shortest, shortest+1)
+		}
 		inbox.persistence.isSaveUrgent = true
 	}
+}
+
+// compareStalls orders resumptions by the time for which nothing was replicated before them.
+func compareStalls(a, b chain.SignedHeader) int {
+	return cmp.Compare(a.Time.Sub(a.ReplicatedTime), b.Time.Sub(b.ReplicatedTime))
 }
 
 // compareWithSkipped takes a verified checkpoint that the node is about to apply.
