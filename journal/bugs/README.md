@@ -353,6 +353,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A failed lock made commands call an intact registry damaged](lock-error-reported-as-damage.md)
 - [An outdated copy with 16 to 32 more revoking rosters undid a revocation](long-fork-undoes-revocation.md)
 - [A round trip over 1 s was reported as a firewall](long-round-trip-reported-as-udp-blocked.md)
+- [Long round trips made desks warn of too few relays](long-round-trips-warn-of-minority.md)
 - [A watermark with trailing bytes hid every later erasure](long-watermark-stays-damaged.md)
 - [A relay with a lost host's longer roster could not return with a new key](longer-lost-roster-blocks-new-key.md)
 - [A relay with a lost host's longer roster ignored all updates](longer-lost-roster-strands-relay.md)

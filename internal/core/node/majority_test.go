@@ -114,3 +114,46 @@ func TestNodesAcceptNothingAndWarnWhileTheDirectoriesLackAProof(t *testing.T) {
 		t.Errorf("expected no violation, and the pending broadcasts accepted after the split:\n%s", report.FormatSummary())
 	}
 }
+
+// warningCounter counts the ticks at which its node warns majority_unproven.
+type warningCounter struct {
+	node.Core
+	count *int
+}
+
+func (counter warningCounter) Tick(now clock.Local) {
+	counter.Core.Tick(now)
+	if slices.ContainsFunc(counter.GetStatus(now).Warnings, func(warning node.Warning) bool { return warning.Code == "majority_unproven" }) {
+		*counter.count++
+	}
+}
+
+func TestLongRoundTripsCauseNoWarningOfAnUnprovenMajority(t *testing.T) {
+	plan := scenariotest.ParsePlan(t, `
+		peers = 16
+		cipher_suite = "fast"
+		warm_up_s = 15
+		[network]
+		round_trip_ms = [450, 600]
+		[[phase]]
+		duration_s = 30
+		rate = 0.2
+		payload_size = 64
+		[[phase]]
+		duration_s = 15
+		rate = 5
+		payload_size = 64
+		[parameters]
+		first_slot_ms = 1000
+		fanout = [2]`)
+	warningCount := 0
+	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, WrapCore: func(core node.Core, _ node.Config) node.Core {
+		return warningCounter{core, &warningCount}
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report := result.Report; warningCount > 0 || report.Accepted == 0 || len(report.Violations) > 0 {
+		t.Errorf("nodes warn at %d ticks; expected 0, acceptances and no violation:\n%s", warningCount, report.FormatSummary())
+	}
+}

@@ -20,8 +20,9 @@ const maxCatchUpWait = 5 * time.Second
 // maxQuietPoolAge is the wait for a verdict beyond which the user is told. It exceeds the stay of a replay in the pool.
 const maxQuietPoolAge = 90 * time.Second
 
-// maxQuietReplicationLag exceeds two intervals between checkpoints, and the poll that follows them.
-const maxQuietReplicationLag = 5 * time.Second
+// maxQuietReplicationLag exceeds the time from a listing to its replication at round trips of 900 ms. With the
+// interval between checkpoints under load, it stays below the 5 s within which acceptance stops in a minority.
+const maxQuietReplicationLag = 4500 * time.Millisecond
 
 // WarningCheckingChannels is the code of the only warning that delays IsReady on account of the outbox.
 const WarningCheckingChannels = "checking_channels"
@@ -112,6 +113,17 @@ func (node *Node) getChainStatus(now clock.Local) ChainStatus {
 	}
 }
 
+// getReplicationLag returns the least time for which a listing has awaited its replication, or 0. It
+// compares only signed times, so that neither an idle chain nor the delay of the head to this node counts.
+func (status *ChainStatus) getReplicationLag() time.Duration {
+	for _, checkpoint := range status.Unreplicated {
+		if checkpoint.Listed.End > status.Head.ReplicatedEnd {
+			return status.Head.Time.Sub(checkpoint.Time)
+		}
+	}
+	return 0
+}
+
 // listChainWarnings says what delays acceptance or delivery at a node that is ready.
 func (node *Node) listChainWarnings(status *Status) (warnings []Warning) {
 	const consequence = "; tips stay pending, and a channel's later tips are not delivered"
@@ -122,7 +134,7 @@ func (node *Node) listChainWarnings(status *Status) (warnings []Warning) {
 		warnings = append(warnings, Warning{"checkpoint_conflict", "the directories have signed conflicting checkpoints" + consequence + " until most relays agree on one, or the operator replaces the directories"})
 	case !chain.IsFresh && node.now.Local.Sub(node.catchUp.startedAt) > maxCatchUpWait:
 		warnings = append(warnings, Warning{"no_checkpoints", "no new checkpoints arrive from the directories" + consequence})
-	case chain.Head.ReplicatedEnd < chain.Head.Listed.End && node.now.Network.Sub(chain.Head.ReplicatedTime) > maxQuietReplicationLag:
+	case chain.getReplicationLag() > maxQuietReplicationLag:
 		warnings = append(warnings, Warning{"majority_unproven", "too few relays confirm to the directories that they have stored the newest tips" + consequence})
 	case chain.OldestPooledAge > maxQuietPoolAge:
 		warnings = append(warnings, Warning{"verdict_overdue",
