@@ -10,5 +10,14 @@
 
 **Test.** `TestHostClockAloneDatesNoEntryAfterTheHead`.
 
-**Open.** Nodes that share a fast clock and start in a minority synchronize with each other, and postdate what they exchange. They cannot tell that from a start after a long outage.
-The chain's time would then backdate new tips, and retention would remove them early. `TestMinorityWithAFastClockPostdatesNoLaterEntry` is expected to fail.
+**Open.** Nodes that share a fast clock and start in a minority synchronize with each other, and postdate what they exchange. `TestMinorityWithAFastClockPostdatesNoLaterEntry` is expected to fail.
+
+Such a node sees the same as one with a correct clock that starts after a long outage: an old head, and neighbors that agree on a much later time. One date must serve both, and is wrong for one of them.
+
+| Attempt | Result |
+|---|---|
+| Date every entry by the chain's time until a majority confirms the node's | Built. That test then passed. But a desk with a correct clock and a head of 10 minutes ago dated a new tip 10 minutes early. A `retention_age` of a minute removed it after 2 s instead of 62 s, so a reader could lose it |
+| Let a later entry have an earlier time | Not built. Retention and the search for void tips rely on the order of the stored times |
+| Deliver nothing until the time is confirmed | Not built. Every desk that restarts in a partition would get no tips until that ends |
+
+We keep the late date, because it loses no tip.

@@ -17,3 +17,13 @@ Tokens may not suffice before the entries expire, so every upgraded desk there s
 Tests: the fault test `OperatorUpgradesFirstUnderPermanentTokens`, `TestUpgradedDeskSpendsItsTokensOnWhatTheImportLacks`, `TestUpgradeUnderPermanentTokensGivesAGapOnceMostRelaysFollowTheChain`, and `TestUpgradedDeskPoolsEveryEntryThatTheImportLacks`, with 40,000 entries, token mode and a crash.
 
 **Open.** An entry whose hour closes before a token is free for it stays lost, with that gap. `TestUpgradedDeskWithoutTokensOffersWhatTheImportLacksBeforeItExpires` is expected to fail.
+By reading, a network without permanent tokens loses entries too if their hours close before they are offered, and has no gap. That takes a day's delay, or hours of it at far over 1/16 of the network's rate.
+
+| Attempt | Result |
+|---|---|
+| Pool tips without a token if their hour may precede the end of the import | Built. That test then passed, but a desk also delivered and pooled all of 1,000 new tips without a token. A flooder chooses its hour, and such hours stay open for over a day. Later entries would need an even wider exemption |
+| Take only the entries that a node's own earlier log has | Not built. The desks that lack an entry are those that need it, and the directories are usually among them |
+| Take the earlier release's tokens | Not built. A roster has one token key, so this needs a new format |
+
+A desk that lacks an entry sees nothing that separates it from a flooder's tip, because the earlier release left no signed record of its acceptance. So any rule that admits it without a token admits a flood,
+and an entry that waits for a token can expire. Upgrading the operator's host last, as the changelog says, avoids the loss.
