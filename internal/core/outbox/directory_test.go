@@ -37,9 +37,11 @@ func (f *fixture) resetNetwork() {
 }
 
 // signEpoch voids the checkpoints after base.
-func (f *fixture) signEpoch(base chain.Header) {
+func (f *fixture) signEpoch(base chain.Header) { f.signEpochWithIndex(base, chain.IndexInherited) }
+
+func (f *fixture) signEpochWithIndex(base chain.Header, source chain.IndexSource) {
 	d := &f.directory
-	epoch, err := chain.SignEpoch(d.operator, 0, d.epoch, base, chain.IndexInherited, []chain.Directory{{Key: chain.DirectoryKey(directoryKey[ed25519.SeedSize:])}})
+	epoch, err := chain.SignEpoch(d.operator, 0, d.epoch, base, source, []chain.Directory{{Key: chain.DirectoryKey(directoryKey[ed25519.SeedSize:])}})
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -80,6 +80,8 @@ type transmission struct {
 	amendedIDs []message.ID
 	// isRenewalUnstored: a restart would resume from an earlier version of Message.
 	isRenewalUnstored bool
+	// hourBeforeEpoch is at least the hour of every version that was signed before the latest change of the epoch or the branch.
+	hourBeforeEpoch message.Hour
 	// firstSentAt is when this process cleared Renewal.IsUnsent, or 0.
 	firstSentAt clock.Local
 

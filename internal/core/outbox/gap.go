@@ -23,7 +23,17 @@ func (outbox *Outbox) mayHaveUnindexedListing(pending *entry) bool {
 		return false
 	}
 	isRebuilt := outbox.Inbox.Chain.Head().IndexStart > pending.Search.Start && epoch.Base.FloorTime >= pending.SubmittedAt
-	return isRebuilt && pending.hasGap() || max(epoch.Gap.Until, outbox.Inbox.GetLoss().Head.ReplicatedTime) > pending.SubmittedAt
+	return isRebuilt && pending.hasGap() || outbox.Inbox.GetLoss().Head.ReplicatedTime > pending.SubmittedAt ||
+		epoch.Gap.Until > pending.SubmittedAt && !outbox.isClosedAtBase(pending)
+}
+
+// isClosedAtBase reports whether the inherited index has every listing of pending from before the present epoch. That holds if
+// it is the only epoch since the submission, and its base had closed the hours of all versions that were signed before it.
+func (outbox *Outbox) isClosedAtBase(pending *entry) bool {
+	epoch := outbox.Inbox.Chain.Epoch()
+	// voidPositions lowers Search.Start to the start of each epoch that follows the submission.
+	return outbox.hasCurrentEpoch() && epoch.IndexSource == chain.IndexInherited && epoch.Number() > 1 &&
+		epoch.Terms[epoch.Number()-2].Start.End < pending.Search.Start && pending.hourBeforeEpoch < epoch.Base.FirstOpenHour
 }
 
 // getLastHarmlessHour returns the latest hour of a version of pending whose second listing no reader would deliver. Readers keep a key for

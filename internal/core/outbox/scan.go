@@ -118,7 +118,9 @@ func (outbox *Outbox) voidPositions(validEnd chain.Position) {
 	for _, pending := range outbox.entries {
 		pending = cmp.Or(pending.beforeAcceptance, pending)
 		pending.acceptance, pending.rejection, pending.orphanedHeight = acceptanceTimer{}, rejection{}, 0
-		pending.Search.Start = min(pending.Search.Start, validEnd)
+		if pending.Search.Start = min(pending.Search.Start, validEnd); pending.Message != nil {
+			pending.hourBeforeEpoch = max(pending.hourBeforeEpoch, pending.Message.Hour())
+		}
 		if search := &pending.Search; search.Position >= validEnd {
 			if search.Position = validEnd; search.Result == SearchListed {
 				search.Result = SearchOpen

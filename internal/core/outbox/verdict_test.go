@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
@@ -396,4 +397,64 @@ func TestRestoredBroadcastIsNotTakenForUnsentAfterARebuiltIndex(t *testing.T) {
 	f.rebuildIndex()
 	f.runWithCheckpoints(300)
 	f.assertAttempts(restored)
+}
+
+// loseQuorum starts an epoch with a gap from the last checkpoint, which the node receives with its first checkpoint.
+func (f *fixture) loseQuorum(source chain.IndexSource) {
+	f.signEpochWithIndex(f.directory.header.WithGap(f.getTime().Network), source)
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	f.publishCheckpoint()
+}
+
+// An epoch voids only what follows its base, and no checkpoint lists a closed hour.
+func TestGapThatFollowsTheClosureOfItsHourLimitsNoRenewal(t *testing.T) {
+	for name, test := range map[string]struct {
+		isClosedAtBase, hasEarlierLoss   bool
+		isRestored, isRenewedBeforeEpoch bool
+		source                           chain.IndexSource
+		isSent                           bool
+	}{
+		"closed at the base":                  {isClosedAtBase: true, isSent: true},
+		"a lost state may have renewed it":    {isClosedAtBase: true, isRestored: true},
+		"a later version is open at the base": {isClosedAtBase: true, isRenewedBeforeEpoch: true},
+		"open at the base":                    {},
+		"an earlier epoch has a gap too":      {isClosedAtBase: true, hasEarlierLoss: true},
+		"the epoch has rebuilt the index":     {isClosedAtBase: true, source: chain.IndexFromFloor},
+	} {
+		for size, f := range map[string]*fixture{"small": newFixture(t), "large": newRenewingFixtureWithShortDeferral(t)} {
+			t.Logf("%s, %s network", name, size)
+			f.deliver(false)
+			lost := f.submit("")
+			f.runUntilSent(lost)
+			f.stored.IsRestored = test.isRestored
+			outages["restart"](f, 1000*roundsPerHour)
+			if test.isRenewedBeforeEpoch {
+				f.directory.isRunning = true
+				f.assertRenewed(f.runUntilSent(lost)...)
+				f.runUntil(f.round + burstSize)
+			}
+			if test.hasEarlierLoss {
+				f.signEpoch(f.directory.header.WithGap(f.getTime().Network.Add(-999 * time.Hour)))
+			}
+			if test.isClosedAtBase {
+				f.directory.header.FirstOpenHour = startHour + 990
+			}
+			missed := f.signCheckpoint(f.signForeignMessage())
+			f.directory.header.Floor, f.directory.header.FloorTime = missed.Listed.End, missed.Time
+			f.signReplication()
+			f.loseQuorum(test.source)
+			f.directory.header.FirstOpenHour, f.directory.isRunning = startHour+990, true
+			f.publishCheckpoint()
+			sent := f.runUntilSent(lost)
+			if !test.isSent {
+				if f.assertState(lost, outbox.StateFailed); sent[0] != nil {
+					t.Errorf("it is sent with hour %d", sent[0].Hour())
+				}
+				continue
+			}
+			f.assertRenewed(sent...)
+			f.runWithCheckpoints(300) // The renewed version is repeated too.
+			f.assertAcceptedOnReturn(f.runUntilSent(lost)...)
+		}
+	}
 }
