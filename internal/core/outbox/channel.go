@@ -66,7 +66,7 @@ func (outbox *Outbox) isUnindexed(channel Channel) bool {
 // followsUnindexed reports whether they have lost the listing of the predecessor of pending.
 func (outbox *Outbox) followsUnindexed(pending *entry) bool {
 	index := findTag(outbox.channels, pending.Receipt.Tag)
-	return index >= 0 && outbox.isListedBeforeIndex(outbox.channels[index], pending.Message.Sequence()-1)
+	return index >= 0 && outbox.isListedBeforeIndex(outbox.channels[index], pending.Receipt.Sequence-1)
 }
 
 func (outbox *Outbox) isListedBeforeIndex(channel Channel, sequence uint32) bool {

@@ -126,7 +126,7 @@ func (outbox *Outbox) awaitsImport(pending *entry) bool {
 // observeReturn moves pending to phaseReturned or phaseDropped if the inbox or the chain shows that.
 func (outbox *Outbox) observeReturn(pending *entry) error {
 	switch {
-	case pending.Search.Result == SearchListed, outbox.Inbox.IsPooled(pending.Message.ID()):
+	case pending.Search.Result == SearchListed, outbox.Inbox.IsPooled(pending.Receipt.ID):
 		pending.phase = phaseReturned
 	case pending.phase == phaseReturned, pending.rejection.reason != 0:
 		pending.phase = phaseDropped

@@ -103,7 +103,7 @@ func (outbox *Outbox) followChain(now clock.Instant) {
 func (outbox *Outbox) confirmListing(pending *entry) bool {
 	followed, position := outbox.Inbox.Chain, pending.Search.Position
 	checkpoint, err := followed.ReadCheckpoint(position)
-	if checkpoint != nil && checkpoint.GetListing(position).ID != pending.Message.ID() {
+	if checkpoint != nil && checkpoint.GetListing(position).ID != pending.Receipt.ID {
 		outbox.voidPositions(min(position, followed.Head().Floor))
 		return false
 	}
