@@ -101,9 +101,6 @@ func (outbox *Outbox) decidePhase(now clock.Instant, pending, predecessor *entry
 	case outbox.conditions.IsBacklogged: // The message may be among those that the node has yet to download.
 	case outbox.awaitsImport(pending):
 	case pending.phase != phaseDropped:
-		if pending.phase == phaseWaiting && pending.burstCount > 0 && outbox.isAnonymous(pending) {
-			outbox.imitateOutage(now, pending)
-		}
 		pending.phase = phaseDue
 	case outbox.isRepeatDue(now, pending, predecessor):
 		outbox.beginRepeat(pending, predecessor)

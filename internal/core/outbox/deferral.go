@@ -171,16 +171,3 @@ func (outbox *Outbox) GetDeferralWarning() string {
 	return fmt.Sprintf("a tip follows an outage of this desk or has had many attempts, and waits so that its arrival does not reveal its sender; "+
 		"it leaves at a random time within %d minutes, so keep Treecast running and do not send it again", int(latestAt.Sub(outbox.tickedAt)/time.Minute)+1)
 }
-
-// maxImitatedOutage is the longest outage that imitateOutage hides.
-const maxImitatedOutage = 72 * time.Hour
-
-// imitateOutage defers the least share of the retries with which running desks explain a missing retry, and its return at any
-// time within maxImitatedOutage, 20 times as well as one desk that has stopped after the attempt and returned before that time.
-func (outbox *Outbox) imitateOutage(now clock.Instant, lost *entry) {
-	onlineCount := float64(outbox.Roster.GetAnonymitySetSize()) * (1 - roster.ColluderShare) * roster.OnlineHonestShare
-	share := float64(maxImitatedOutage) / (roster.MaxNamedShare * onlineCount * float64(ComputeDeferralSpread(outbox.Roster)))
-	if now.Local >= lost.deferral.until && outbox.random.Float64() < share {
-		lost.deferral = deferral{until: now.Local.Add(time.Duration(outbox.random.Int64N(int64(maxImitatedOutage)))), latestAt: now.Local.Add(maxImitatedOutage)}
-	}
-}
