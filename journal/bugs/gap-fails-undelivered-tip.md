@@ -26,6 +26,10 @@ After a flood, a node stores up to 65,536 keys for good instead of 57 hours.
 **An earlier rebuild counted too.** The rule for a rebuilt index applied after any epoch, if the index had ever been rebuilt. So in such a network, a routine appointment during a long absence failed the desk's tips.
 A record now has the first position that can list it, and the rule applies only if the index starts later. The test is `TestIndexThatWasRebuiltBeforeASubmissionLimitsNoRenewalAfterALaterEpoch`.
 
+**A gap that came after the tip's hour had closed counted too.** A desk crashes on a Friday, its cells are lost, and the directories lose their quorum on Sunday. That epoch voids only what follows its base, where the hour was closed,
+so the inherited index has any listing of the tip. Such a tip is now renewed, if that is the only epoch since its submission and the outbox was not restored.
+The test is `TestGapThatFollowsTheClosureOfItsHourLimitsNoRenewal`, which failed before.
+
 **What remains.** These tips still fail undelivered, and are reported as failed. In each case the network has lost the record that P2 or P3 needs.
 
 - One that may have left its desk, if an epoch [loses listings or the index](renewal-after-rebuilt-index.md) while the desk is away for over 4/3 of `message_lifetime_hours`, or beyond the history with a successor. Neither the directories nor the nodes then have a record of a first delivery, so they would deliver a renewal whether or not there was one.
@@ -37,6 +41,18 @@ A record now has the first position that can list it, and the rule applies only 
   The directories have the same state in both runs, and so have readers that have dropped those keys. Listing the tip in the first run thus reorders the channel in the second.
   Sending the predecessors again would need them on the sender's disk, and would deliver them twice.
 
-The first rule is stricter than its proof in one case: an epoch that keeps the index, and voids only listings from after the tip's hour had closed. A desk cannot rule out an earlier loss there, because nodes keep only the latest report of one.
+The first rule is still stricter than its proof where the desk lacks the evidence that the hour had closed before every loss. Nodes keep only the latest base and the latest report of a loss, so a second epoch or such a report hides an earlier one.
+The outbox's file has only the latest hour of a tip, so a restart between the renewal and its listing does too. Each would need another stored format.
+
+**Failed attempt: a new ID.** The proofs for the last two cases leave one way out, which is to give up the ID. The commit "Sign a tip that the chain cannot list as a new single tip", which the next one reverts, sends the text with a new key.
+The receipt then follows that message. In its test, with a real inbox as the reader, the text arrived in all three runs, and each broke a promise:
+
+| Run | The receipt | The reader |
+|---|---|---|
+| A release before renewal signed it, and its cells were lost | Accepted | Lacks the receipt's ID and tag, so P1 is false |
+| The same, but it was delivered after its desk had stopped | Accepted | Has the text twice, under two IDs |
+| A rebuilt index lacks its predecessor | Accepted | Lacks the receipt's ID, and has the text outside its channel |
+
+Reporting the old ID as failed would be true, but a client that then submits the tip again repeats it. That choice is the client's today.
 
 Expected failure, for the first case: `TestBroadcastWhoseCellsWereLostOutlastsALongAbsenceAndARebuiltIndex`.
