@@ -52,3 +52,11 @@ Two broken builds ran the first 20 schedules from seed 42000000 that have under 
 | A sender reports true acceptances 10 s late | 3 and 12 | 2 and 10 |
 
 So the rule is looser about a true acceptance that is reported late while heads still arrive. The regressions are `acceptance-after-an-outbound-cut` and `acceptance-among-cut-off-directories`.
+
+## A minority can complete a proof
+
+Schedule 7320096 reported three acceptances 5.03 s after a cut, and they were true too. Five of 11 relays had the tips in a partition, which healed at 83.9 s.
+A tenth of a second later, the four directories were cut off. Two of the five had answered their polls in between, and three were directories. The fourth directory got the tips from those at 84.6 s, and was the sixth holder.
+
+The checker demanded that most relays have a tip before the cut. It now also counts those that get it within the minority. A tip that was submitted there is still never excused.
+`TestMinorityMayCompleteAProofWithConfirmationsFromBeforeTheCut` has the boundary.

@@ -116,14 +116,34 @@ func (checker *Checker) checkMinorityAcceptance(report *Report) {
 	report.addViolation("P1", "broadcasts accepted within a minority partition", found)
 }
 
-// followsLateCheckpoint reports whether most relays had a broadcast before its sender's cut, and the sender accepted it within
-// PartitionDetectionLimit of a new head. A minority can sign or pass on a proof from before the cut at any time.
+// followsLateCheckpoint reports whether a broadcast precedes its sender's cut, most relays can have confirmed it to that side, and the sender accepted
+// it within PartitionDetectionLimit of a new head. A minority can complete, sign or pass on a proof with confirmations from before the cut at any time.
 func (checker *Checker) followsLateCheckpoint(number int) bool {
 	record, sender := &checker.broadcasts[number], checker.getSender(number)
-	decidedAt, deliveredAt := record.acceptedAt-record.reportDelay, checker.findMajorityDelivery(number)
+	decidedAt := record.acceptedAt - record.reportDelay
 	isRecent := func(at time.Duration) bool { return decidedAt-PartitionDetectionLimit < at && at <= decidedAt }
-	return deliveredAt <= decidedAt && !sender.isCutOffThroughout(interval{max(record.submittedAt, deliveredAt), decidedAt}) &&
+	return !sender.isCutOffThroughout(interval{record.submittedAt, decidedAt}) && checker.canMajorityConfirm(number, decidedAt) &&
 		slices.ContainsFunc(sender.headTimesInCuts, isRecent)
+}
+
+// canMajorityConfirm reports whether at least half of the relays are adversarial, or have delivered a broadcast by
+// decidedAt, either before its sender's cut or within the minority.
+func (checker *Checker) canMajorityConfirm(number int, decidedAt time.Duration) bool {
+	relayCount, confirmedCount := 0, 0
+	for peer, planned := range checker.plan.Peers {
+		if !planned.IsRelay() {
+			continue
+		}
+		recorder, canConfirm := &checker.recorders[peer], planned.IsAdversary
+		if delay := recorder.getDelay(number); !canConfirm && delay != neverDelivered {
+			span := interval{checker.toTime(number, delay), decidedAt}
+			canConfirm = span.from <= decidedAt && (!checker.getSender(number).isCutOffThroughout(span) || recorder.isCutOffThroughout(span))
+		}
+		if relayCount++; canConfirm {
+			confirmedCount++
+		}
+	}
+	return 2*confirmedCount >= relayCount
 }
 
 // RecordHeadInCut records that the peer has moved to a new head while it is cut off. Only the simulator calls it.

@@ -76,24 +76,6 @@ func (checker *Checker) dateDecision(number int, placed placement) {
 	}
 }
 
-// findMajorityDelivery returns from when at least half of the relays have delivered a broadcast or are adversarial, or forever.
-func (checker *Checker) findMajorityDelivery(number int) time.Duration {
-	var times []time.Duration
-	for peer, planned := range checker.plan.Peers {
-		switch delay := checker.recorders[peer].getDelay(number); {
-		case !planned.IsRelay():
-		case planned.IsAdversary:
-			times = append(times, -forever)
-		case delay == neverDelivered:
-			times = append(times, forever)
-		default:
-			times = append(times, checker.toTime(number, delay))
-		}
-	}
-	slices.Sort(times)
-	return times[(len(times)-1)/2]
-}
-
 // checkReplication checks the first half of invariant 4.
 func (checker *Checker) checkReplication(report *Report, placements []placement) {
 	margins := make([]int, len(placements))

@@ -44,3 +44,22 @@ func TestExcusesForAcceptanceInAMinority(t *testing.T) {
 		})
 	}
 }
+
+// 400 of 1,000 relays are cut off at 5 s, and deliver the broadcast at 6 s. So do all but earlyCount of the others.
+func TestMinorityMayCompleteAProofWithConfirmationsFromBeforeTheCut(t *testing.T) {
+	const minorityCount = 400
+	for earlyCount, isViolation := range map[int]bool{99: true, 100: false} {
+		f := newFixture(t)
+		f.accept(0)
+		f.deliver(0, minorityCount, 6*second, 0)
+		f.deliver(minorityCount, minorityCount+earlyCount, 2*second, 0)
+		f.deliver(minorityCount+earlyCount, testPeerCount, 6*second, 0)
+		f.broadcasts[0].acceptedAt = 30 * second
+		f.setAbsent(minorityCount, AbsenceCutOff, 5*second, 40*second)
+		f.getSender(0).RecordHeadInCut(28 * second)
+		var report Report
+		if f.checkMinorityAcceptance(&report); len(report.Violations) > 0 != isViolation {
+			t.Errorf("with %d early relays, the violations are %v; expected any: %t", earlyCount, report.Violations, isViolation)
+		}
+	}
+}
