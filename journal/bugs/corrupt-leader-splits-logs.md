@@ -6,6 +6,8 @@
 
 **Cause.** Raft trusts its leader. A corrupt one of four commits one entry at two followers and another at the third, and each signs the checkpoint that follows from its own log.
 
+The random schedule 93000588 shows it among six directories. Two had one log and three another, so no checkpoint had four signatures until the sixth returned after 53 s. The schedule passes without the corrupt directory.
+
 **Why no rule for recovery can exist within this protocol.** The third directory sees two signatures of another checkpoint. It cannot tell this run from one in which one of those two is corrupt,
 and has given its own checkpoint a quorum together with an honest leader that is now slow. It would fork the chain in that run if it signed again, so it must not in either. The two honest signatures are no quorum.
 

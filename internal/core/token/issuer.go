@@ -20,6 +20,9 @@ const (
 	// maxUploadShare of the directory's uplink may carry signatures. Replies are datagrams, so
 	// without this limit they would displace its links, probes and bitmaps.
 	maxUploadShare = 0.25
+	// minResendDelay exceeds a round trip through a full uplink queue. A request that is repeated sooner has
+	// crossed its reply, and further copies of that would exceed maxUploadShare and keep the queue full.
+	minResendDelay = 500 * time.Millisecond
 )
 
 // Issuer signs each member's allowance of tokens. It runs on the directory, and
@@ -45,6 +48,8 @@ type account struct {
 type pendingReply struct {
 	nonce uint64
 	poll  func() (*wire.TokenBlocks, bool)
+	// resendAt is 0 until the reply has been sent.
+	resendAt clock.Local
 }
 
 // NewIssuer returns an Issuer at which every member may draw a full stock.
@@ -61,20 +66,22 @@ func (issuer *Issuer) SetRoster(members *roster.Roster) {
 }
 
 // HandleRequest returns the reply to a request once it is signed, and otherwise nil.
-// A repeated request gets the same reply and costs the member nothing.
+// A repeated request gets the same reply, at most once per minResendDelay, and costs the member nothing.
 func (issuer *Issuer) HandleRequest(now clock.Local, from roster.Index, request *wire.TokenBatch, isFlooded bool) *wire.TokenBatch {
 	reply, exists := issuer.replies.Get(from)
 	if !exists || reply.nonce != request.Nonce {
 		if !issuer.chargeBatch(now, from, request.Nonce&firstRequestBit != 0, isFlooded) {
 			return nil
 		}
-		reply = pendingReply{request.Nonce, issuer.scheme.StartSigning(&issuer.members.TokenKey, &request.Blocks)}
+		reply = pendingReply{nonce: request.Nonce, poll: issuer.scheme.StartSigning(&issuer.members.TokenKey, &request.Blocks)}
 		// A wallet repeats its request within the time in which each member earns 3 tokens.
 		issuer.replies.Capacity = max(minKeptReplyCount, 3*issuer.members.MemberCount()/wire.TokenBatchSize)
 		issuer.replies.Set(from, reply)
 		issuer.signing = append(issuer.signing, reply.poll)
 	}
-	if signatures, _ := reply.poll(); signatures != nil {
+	if signatures, _ := reply.poll(); signatures != nil && (reply.resendAt == 0 || now >= reply.resendAt) {
+		reply.resendAt = now.Add(minResendDelay)
+		issuer.replies.Set(from, reply)
 		return &wire.TokenBatch{IsReply: true, Nonce: request.Nonce, Blocks: *signatures}
 	}
 	return nil

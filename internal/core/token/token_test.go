@@ -109,7 +109,7 @@ func TestIssuerBoundsAGreedyMember(t *testing.T) {
 			request := &wire.TokenBatch{Nonce: uint64(now)}
 			if reply := issuer.HandleRequest(now, 1, request, isFlooded); reply != nil {
 				issuedCount += wire.TokenBatchSize
-				if issuer.HandleRequest(now, 1, request, isFlooded) == nil {
+				if issuer.HandleRequest(now.Add(2*tickInterval), 1, request, isFlooded) == nil {
 					t.Fatal("a repeated request got no reply")
 				}
 			}
@@ -120,6 +120,28 @@ func TestIssuerBoundsAGreedyMember(t *testing.T) {
 		if issuer.HandleRequest(0, memberCount, &wire.TokenBatch{}, isFlooded) != nil {
 			t.Error("a stranger got tokens")
 		}
+	}
+}
+
+// The issuer's uplink has a full queue, so the wallet repeats each request before its reply arrives.
+func TestRequestsThatCrossTheirReplyGetNoFurtherCopy(t *testing.T) {
+	const roundTrip, step = 400 * time.Millisecond, 10 * time.Millisecond
+	members := newRoster(t, 0)
+	wallet, issuer := newWallet(members), token.NewIssuer(fasttoken.Scheme{}, members, uploadMbitPerSecond)
+	inFlight, countsByNonce := map[clock.Local]*wire.TokenBatch{}, map[uint64]int{}
+	for now := clock.Local(step); now < clock.Local(time.Minute); now = now.Add(step) {
+		if reply := inFlight[now]; reply != nil {
+			wallet.HandleReply(reply)
+		}
+		if request := wallet.TakeRequest(now, true); request != nil {
+			if reply := issuer.HandleRequest(now, 1, request, true); reply != nil {
+				inFlight[now.Add(roundTrip)] = reply
+				countsByNonce[reply.Nonce]++
+			}
+		}
+	}
+	if len(inFlight) != len(countsByNonce) || wallet.CountTokens() != token.StockSize {
+		t.Errorf("%d batches took %d replies, and the stock has %d tokens; expected one reply each and %d", len(countsByNonce), len(inFlight), wallet.CountTokens(), token.StockSize)
 	}
 }
 
