@@ -27,14 +27,10 @@ From reading, unless a run is named:
 
 - After over 32 revocations since a backup, `recover` omitted the earliest invitees in one run, so an import may invite them again.
 - A relay that joins and becomes a reader within skipped rosters is not counted by `appoint`, which could hide a loss. The margin for samples of 128 relays has not run on processes.
-- A retraction from another desk left a deferred correction pending, in one run.
 - One run of `forward --watch '*'` stalled for about 110 s and missed its tip, on the old build and the new one. It did not recur.
 
 ## From random schedules
 
-- Seed 7320096 reports three acceptances in a minority, 5.03 s after the cut, also at 3a421ae9. Invariant 4 holds, so they are true. It is not traced.
-- Three more seeds break P5, and do so at 3a421ae9 too. None loses a tip. In 93000345 and 93000588, tips that have spread are answered 30 and 60 s after the last fault, which is not traced.
-  In 93000865, 33 tips of one desk are still pending 20 minutes after a burst on uplinks of 3 Mbit/s, because the saturation kept it from being ready for 16 s. That counts as an outage, so it deferred them.
 - Seed 91000400 awaits a deferral of hours under flooding colluders, and its process was killed on a machine with 32 GiB. Its live heap grew steadily, probably with the simulated logs.
 
 ## Not run

@@ -612,6 +612,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The lab excused a running sender that did not handle a submission](runner-excuses-running-sender.md)
 - [A relay whose address had changed could not join again while its node ran](running-relay-cannot-change-address.md)
 - [A running service suspended invitations without a warning](running-service-hides-suspension.md)
+- [Open: a burst that saturates the directories' uplinks stalls the chain](saturated-uplinks-stall-the-chain.md)
 - [Scenarios allowed stuck tips and needless gaps](scenarios-allow-stuck-tips.md)
 - [`search` failed at a desk that had skipped about 1,000 tips](search-fails-after-skipped-tips.md)
 - [A search missed the correction that a pin showed](search-misses-correction-of-pin.md)
@@ -720,6 +721,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip was accepted just as every log removed it](tip-accepted-as-logs-remove-it.md)
 - [`token close-channels` left an exhausted channel on disk for good](token-closure-misses-exhausted-channel.md)
 - [A roster that spanned the week's boundary skipped that week's token key](token-key-skips-week.md)
+- [Copies of token replies filled the issuer's uplink, which deferred its tips for hours](token-replies-fill-uplink.md)
 - [Any listener on the node's port got its token and tips](token-sent-to-other-listener.md)
 - [A wait for tokens cut off desks of the previous release](token-wait-cuts-off-earlier-nodes.md)
 - [A token with a byte order mark was reported as a wrong listener](token-with-byte-order-mark.md)

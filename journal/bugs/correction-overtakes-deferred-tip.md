@@ -31,3 +31,6 @@ So a retraction is accepted only after its corrections have returned, which keep
 
 **Cost.** The text of such a correction is never published. Two retractions from different desks are ordered by their IDs instead of their revisions.
 During an upgrade, revision 1 after a correction shows that its desk has upgraded.
+
+**A retraction from another desk** leaves a deferred correction pending, as an independent test saw. That is no bug. The correction is a stored tip, and readers rank the retraction above it.
+Its lateness shows only that it has waited, which the deferral assumes of every tip, and the retraction's time says nothing about that desk's return.

@@ -12,6 +12,7 @@ So each batch was sent nearly three times. Those datagrams took all that the cel
 | Seeds 1912324551 to 1912324555 | Before | After |
 |---|---|---|
 | Runs with tips still pending at the end | 5, with 20 to 62 tips | 0 |
+| Runs with a tip that had spread, and was answered over 30 s later | 4 | 5 |
 | p99 from submission to acceptance, without those tips | 70 to 110 s | 91 to 95 s |
 
 **Wrong guess.** That the deferral mistook saturation for an outage. The desk's neighbors had seen it vanish, so the deferral was right.
