@@ -39,7 +39,7 @@ type Appointment struct {
 	Roster *roster.Roster
 	// Earlier is that of Caller.
 	Earlier []*roster.Roster
-	// RelayCounts are those of the rosters before Roster.
+	// RelayCounts are those of all other rosters that may have been in force.
 	RelayCounts RelayCounts
 	// LocalAddresses is that of Caller.
 	LocalAddresses map[roster.Index]netip.AddrPort
@@ -258,7 +258,7 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	if lacksQuorum && (!isQuorumLost || survey.hasHistory(base)) {
 		base = survey.findHeldBase(base, now)
 	}
-	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time, max(appointment.Roster.RelayCount(), appointment.RelayCounts.FindMaxSince(survey.Head.Time))) {
+	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time, appointment.findMaxRelayCount(survey.Head)) {
 		base = base.WithGap(now) // Later checkpoints may have been lost with all their holders.
 	}
 	if appointment.DiscardsHistory || lacksQuorum && !survey.hasHistory(base) {
@@ -334,6 +334,14 @@ func (survey *Survey) assessLoss(epoch *chain.Epoch) (isQuorumLost, lacksQuorum 
 	})
 	term := epoch.GetTerm()
 	return len(lost) >= term.GetQuorum(), len(term.Directories)-len(lost) < term.GetQuorum()
+}
+
+// findMaxRelayCount returns the largest RelayCount.Count since head.
+func (appointment Appointment) findMaxRelayCount(head chain.Header) int {
+	if head.Registry.Serial > appointment.Roster.Serial {
+		return UnknownRelayCount // That roster can have any relays.
+	}
+	return max(appointment.Roster.RelayCount(), appointment.RelayCounts.FindMaxSince(head.Time))
 }
 
 // hasHalfFollowedSince reports whether each majority of relayCount relays includes one that would know of a later checkpoint.

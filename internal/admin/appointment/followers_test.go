@@ -2,9 +2,9 @@ package appointment
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
@@ -60,38 +60,72 @@ func TestHalfOfASampleRulesOutNoLoss(t *testing.T) {
 	}
 }
 
-func TestSkippedRosterMayHaveHadTheRevokedRelays(t *testing.T) {
-	network := rostertest.NewNetwork(t, 7, nil)
-	for skippedCount, expected := range map[uint64]int{0: 0, 1: 9, roster.RestorationSerialGap: 0} {
-		next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
-			header.Serial, header.ActivationRound = network.Roster.Serial+1+skippedCount, network.Roster.ActivationRound+100
-			for index := range byte(2) {
-				members = append(members, roster.Member{Keys: keys.MemberPublic{Identity: keys.IdentityPublic{index}}, IsRevoked: true})
+// The earlier roster has 7 relays and 4 readers. An unknown roster can have only 4 relays, so at most 2 possible ones may be missing.
+func TestUnknownRosterMayListEachMemberWithANewKey(t *testing.T) {
+	network := rostertest.NewNetwork(t, 11, func(_ *roster.Parameters, members []roster.Member) {
+		for index := range members[7:] {
+			members[7+index] = roster.Member{Keys: members[7+index].Keys}
+		}
+	})
+	addMember := func(isRevoked bool) func([]roster.Member) []roster.Member {
+		return func(members []roster.Member) []roster.Member {
+			return append(members, roster.Member{Keys: keys.MemberPublic{Identity: keys.IdentityPublic{1}}, IsRevoked: isRevoked})
+		}
+	}
+	for name, test := range map[string]struct {
+		skippedCount         uint64
+		edit                 func([]roster.Member) []roster.Member
+		expectedRunningCount int
+	}{
+		"no roster is unknown":      {0, addMember(true), 4},
+		"a restoration":             {roster.RestorationSerialGap, addMember(true), 5},
+		"a member joins and leaves": {1, addMember(true), 6},
+		"a reader joins":            {1, addMember(false), 6},
+		"a reader gets a new key": {1, func(members []roster.Member) []roster.Member {
+			members[7].Keys.Identity = keys.IdentityPublic{1}
+			return members
+		}, 6},
+		"the readers are revoked": {1, func(members []roster.Member) []roster.Member {
+			for index := range members[7:] {
+				members[7+index].IsRevoked = true
 			}
 			return members
+		}, 5},
+	} {
+		next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+			header.Serial, header.ActivationRound = network.Roster.Serial+1+test.skippedCount, network.Roster.ActivationRound+100
+			return test.edit(members)
 		})
-		if count := (RelayCounts{}).Add([]*roster.Roster{next, network.Roster}).FindMaxSince(next.GetActivation() - 1); count != expected {
-			t.Errorf("after %d skipped serials, the count is %d; expected %d", skippedCount, count, expected)
+		appointment := Appointment{Roster: next, RelayCounts: RelayCounts{}.Add([]*roster.Roster{next, network.Roster})}
+		if count := (appointment.findMaxRelayCount(chain.Header{Time: next.GetActivation() - 1}) + 1) / 2; count != test.expectedRunningCount {
+			t.Errorf("%s: %d relays must have run; expected %d", name, count, test.expectedRunningCount)
 		}
 	}
 }
 
-func TestReadersThatWereRevokedSinceTheBackupCountAsNoRelays(t *testing.T) {
-	network := rostertest.NewNetwork(t, 9, func(_ *roster.Parameters, members []roster.Member) {
-		for index := range members[5:] {
-			members[5+index] = roster.Member{Keys: members[5+index].Keys}
+func TestHeadThatListsALaterRosterRulesOutNoLoss(t *testing.T) {
+	members := rostertest.NewNetwork(t, 7, nil).Roster
+	for serial, expected := range map[uint64]bool{members.Serial: true, members.Serial + 1: false} {
+		relayCount := Appointment{Roster: members}.findMaxRelayCount(chain.Header{Registry: chain.RegistryVersion{Serial: serial}})
+		if actual := newFollowerSurvey(members, 7, 7).hasHalfFollowedSince(0, relayCount); actual != expected {
+			t.Errorf("with serial %d in the head, a loss is ruled out: %t; expected %t", serial, actual, expected)
 		}
-	})
+	}
+}
+
+func TestReadersThatJoinedSinceTheBackupCountAsNoRelays(t *testing.T) {
+	network := rostertest.NewNetwork(t, 5, nil)
 	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
 		header.Serial, header.ActivationRound = network.Roster.Serial+2, network.Roster.ActivationRound+100
-		for index := range members[5:] {
-			members[5+index].IsRevoked = true
+		for index := range byte(2) {
+			members = append(members, roster.Member{Keys: keys.MemberPublic{Identity: keys.IdentityPublic{index}}})
 		}
 		return members
 	})
 	var violation error
-	if count := (RelayCounts{}).Add([]*roster.Roster{next, network.Roster}).FindMaxSince(next.GetActivation() - 1); count > 5 {
-		violation = fmt.Errorf("the count is %d; no roster has had over 5 relays", count)
+	relayCount := RelayCounts{}.Add([]*roster.Roster{next, network.Roster}).FindMaxSince(next.GetActivation() - 1)
+	if !newFollowerSurvey(next, 5, 4).hasHalfFollowedSince(0, relayCount) {
+		violation = errors.New("no loss is ruled out, although all relays but the operator's node have run")
 	}
-	knownbug.ExpectFailure(t, "revoked-readers-cause-a-gap", violation)
+	knownbug.ExpectFailure(t, "new-readers-cause-a-gap", violation)
 }

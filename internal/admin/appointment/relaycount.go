@@ -8,9 +8,13 @@ import (
 	"treecast/internal/format/roster"
 )
 
-// The directories count a majority of the roster in force, which can have more relays than the newest.
+// The directories count a majority of the roster in force, which can have other relays than the newest. So a loss is ruled
+// out only if the relays that have run are half of each roster since the head, including those that the registry has never seen.
 
-// RelayCount states that a roster with Count relays may have been in force up to Until.
+// UnknownRelayCount is a Count of which no relays are half.
+const UnknownRelayCount = 2*roster.MaxMemberCount + 1
+
+// RelayCount states that half of Count relays must have run since any head before Until.
 type RelayCount struct {
 	Count int           `json:"count"`
 	Until clock.Network `json:"until"`
@@ -19,15 +23,25 @@ type RelayCount struct {
 // RelayCounts are those of replaced rosters, without any that a later one reaches. They are in descending order of Count.
 type RelayCounts []RelayCount
 
+// GetUnseenCount returns the Count for unknown rosters that list any of relayCount relays. The relays that have not run must
+// be no majority even of the smallest roster. A cut-off host cannot add others, because a new relay gets no roster
+// before most earlier relays have one that lists it.
+func GetUnseenCount(relayCount int) int { return 2 * (relayCount - roster.MinRelayCount/2) }
+
 // Add returns counts with each of rosters that a smaller one has replaced. rosters are newest first.
-func (counts RelayCounts) Add(rosters []*roster.Roster) (kept RelayCounts) {
-	counts = slices.Clone(counts)
+func (counts RelayCounts) Add(rosters []*roster.Roster) RelayCounts {
 	for index := 1; index < len(rosters); index++ {
 		next := rosters[index-1]
 		if count := countRelaysBefore(next, rosters[index]); count > next.RelayCount() {
-			counts = append(counts, RelayCount{count, next.GetActivation()})
+			counts = counts.AddCount(count, next.GetActivation())
 		}
 	}
+	return counts
+}
+
+// AddCount returns counts with a RelayCount.
+func (counts RelayCounts) AddCount(count int, until clock.Network) (kept RelayCounts) {
+	counts = append(slices.Clone(counts), RelayCount{count, until})
 	slices.SortFunc(counts, func(a, b RelayCount) int { return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(b.Until, a.Until)) })
 	for _, count := range counts {
 		if len(kept) == 0 || count.Until > kept[len(kept)-1].Until {
@@ -37,19 +51,24 @@ func (counts RelayCounts) Add(rosters []*roster.Roster) (kept RelayCounts) {
 	return kept
 }
 
-// countRelaysBefore bounds the relays of earlier, and of any unknown roster between it and next. Each member that was revoked meanwhile may have relayed.
-func countRelaysBefore(next, earlier *roster.Roster) (count int) {
-	if slices.Contains([]uint64{next.Serial - 1, next.Serial - 1 - roster.RestorationSerialGap, next.PreviousSerial}, earlier.Serial) {
+// countRelaysBefore returns the Count for earlier, and for any unknown roster between it and next.
+func countRelaysBefore(next, earlier *roster.Roster) int {
+	switch earlier.Serial {
+	case next.Serial - 1, next.PreviousSerial:
 		return earlier.RelayCount()
+	case next.Serial - 1 - roster.RestorationSerialGap:
+		return GetUnseenCount(earlier.RelayCount())
 	}
+	// A member needs a new key to become a relay.
+	count := 0
 	for member := roster.Index(0); next.Contains(member) || earlier.Contains(member); member++ {
 		_, wasRelay := earlier.RelayRank(member)
 		_, isRelay := next.RelayRank(member)
-		if wasRelay || isRelay || next.Contains(member) && !next.IsActive(member) && (!earlier.Contains(member) || earlier.IsActive(member)) {
+		if wasRelay || isRelay || !earlier.Contains(member) || !next.Contains(member) || next.Member(member).Keys.Identity != earlier.Member(member).Keys.Identity {
 			count++
 		}
 	}
-	return count
+	return GetUnseenCount(count)
 }
 
 // FindMaxSince returns the largest Count that may have been in force after start, or 0.

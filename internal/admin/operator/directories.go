@@ -139,19 +139,6 @@ func (operator *Operator) listEarlierRosters(newest *roster.Roster) []*roster.Ro
 	return slices.DeleteFunc(rosters, func(stored *roster.Roster) bool { return newest == nil || stored.Serial >= newest.Serial })
 }
 
-// recordRelayCounts takes nil for newest before the first roster. signed may never be written, so only newest is sure to be stored at the next call.
-func (operator *Operator) recordRelayCounts(registry *registry, signed, newest *roster.Roster) {
-	if registry.RelayCounts = operator.addRelayCounts(registry.Network, signed); newest != nil {
-		registry.RelayCountsSerial = newest.Serial
-	}
-}
-
-// addRelayCounts returns network.RelayCounts with the later rosters up to newest. The directory node may lack some of those that it covers.
-func (operator *Operator) addRelayCounts(network Network, newest *roster.Roster) appointment.RelayCounts {
-	earlier := slices.DeleteFunc(operator.listEarlierRosters(newest), func(stored *roster.Roster) bool { return stored.Serial < network.RelayCountsSerial })
-	return network.RelayCounts.Add(append([]*roster.Roster{newest}, earlier...))
-}
-
 // SurveyDirectories asks the relays, and so works without the service.
 func (operator *Operator) SurveyDirectories(ctx context.Context) (DirectorySet, error) {
 	caller, err := operator.newCaller()
@@ -208,7 +195,7 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	}
 	return appointment.Appointment{
 		Roster: caller.Roster, Earlier: caller.Earlier, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
-		RelayCounts: operator.addRelayCounts(*operator.loadedNetwork.Load(), caller.Roster), DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
+		RelayCounts: operator.listPossibleRelayCounts(*operator.loadedNetwork.Load(), caller.Roster), DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
 		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
 		ReportKeptKey: func(member roster.Index) {
 			if change.ReportKeptKey != nil {

@@ -139,6 +139,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 			}
 		}
 		readmission = registry.Readmission
+		mayLackRosters := registry.mayLackUnspreadRosters()
 		ownBranch = registry.recordRevocations(newest, members, operator.ownBranch.Load())
 		header := registry.startHeader(newest, isIsolated, operator.unknownSerials.Load())
 		if header.Parameters, err = operator.chooseParameters(registry.Network, activeCount, relayCount, newest); err != nil {
@@ -165,7 +166,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		}
 		registry.Serial, registry.RosterDigest, registry.NeedsRoster = header.Serial, digestRoster(signed), false
 		registry.RelayCount, registry.Listing.IsDue = relayCount, true
-		operator.recordRelayCounts(registry, signed, newest)
+		operator.recordRelayCounts(registry, signed, newest, mayLackRosters)
 		if registry.PublishedAt = now.UTC(); !registry.IsRestored {
 			registry.FirstSkippedSerial, registry.HeldGenerations, registry.NewlySetNames = 0, nil, nil
 		}

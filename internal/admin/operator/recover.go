@@ -165,6 +165,7 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 			return err
 		}
 		if registry.lacksRoster(newest) {
+			registry.RelayCounts, registry.RelayCountsSerial = operator.addRelayCounts(registry.Network, newest), newest.Serial
 			recovery, err = registry.mergeRoster(newest, isUndo)
 		} else if isSuperseded && !registry.IsRestored {
 			err = registry.cancelAllInvitations()
