@@ -82,6 +82,7 @@ type Desk struct {
 	IsFromFork bool `json:"from_fork,omitempty"`
 	// IsUnconfirmed: Recover has left the desk revoked, and the operator has yet to decide on it. A
 	// placeholder lacks its name, and any other desk differs from its entry in a roster that was undone.
+	// A desk without Entry is not revoked here, but the roster may have evicted its revocation.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 	// IsContested accompanies IsUnconfirmed if another copy of the registry may have revoked the desk or retired its key.
 	IsContested bool `json:"contested,omitempty"`
@@ -104,7 +105,7 @@ const (
 	StateMember   State = "member"
 	StateRotating State = "rotating" // a member with an open invitation or a joined key
 	StateRevoked  State = "revoked"
-	// StateUnconfirmed is StateRevoked with Desk.IsUnconfirmed, or StateInvited or StateJoined with Desk.IsInvitationUnconfirmed.
+	// StateUnconfirmed is StateRevoked or StateExpired with Desk.IsUnconfirmed, or StateInvited or StateJoined with Desk.IsInvitationUnconfirmed.
 	StateUnconfirmed State = "unconfirmed"
 )
 

@@ -54,6 +54,10 @@ func (operator *Operator) checkRevocationsAreNamed(registry *registry) error {
 		return fmt.Errorf("the list could invite a revoked desk: %d that joined and were revoked since the backup have no name, "+
 			"such as %q. Name each with \"treecast operator identify INDEX NAME\", or revoke it if it is in no list", len(names), names[0])
 	}
+	if index := slices.IndexFunc(desks, func(desk *Desk) bool { return desk.IsUnconfirmed && desk.Entry == nil }); index >= 0 {
+		return fmt.Errorf("the list could invite a revoked desk, such as %q, because a roster shows only the latest revocations. "+
+			"Repeat each revoke of a desk that had not joined, and then run \"treecast operator readmit --all\"", desks[index].Name)
+	}
 	return err
 }
 
@@ -149,8 +153,8 @@ func (registry *registry) checkKeyIsKnown(desk *Desk) error {
 	desks, err := registry.listDesks()
 	if unnamed := listUnnamedMembers(desks); len(unnamed) > 0 {
 		alternative := ". If the desk has never joined, use \"treecast operator invite --renew\""
-		if desk.IsRevoked {
-			alternative = "" // That command skips a revoked desk.
+		if desk.IsRevoked || desk.IsUnconfirmed {
+			alternative = "" // That command skips such a desk.
 		}
 		return fmt.Errorf("the desk %q may have a key that would stay valid: %d that joined since the backup have no name, such as %q. "+
 			"Name each with \"treecast operator identify INDEX NAME\"%s", desk.Name, len(unnamed), unnamed[0].Name, alternative)
@@ -180,16 +184,24 @@ func (operator *Operator) Readmit(names []string) (count int, err error) {
 		}
 		for _, desk := range desks {
 			if err == nil && isReadmissible(desk) {
-				desk.IsRevoked, desk.IsUnconfirmed, registry.NeedsRoster = false, false, true
 				count++
-				// Another desk may have taken the address while this one was shut out.
-				if err = registry.checkAddressIsFree(desk.Entry.Address, desk); errors.Is(err, errAddressTaken) {
-					desk.Entry.Address, err = netip.AddrPort{}, nil
-				}
-				err = errors.Join(err, registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
+				err = registry.readmitDesk(desk)
 			}
 		}
 		return err
 	})
 	return count, err
+}
+
+// readmitDesk only lets a desk without an entry be invited again.
+func (registry *registry) readmitDesk(desk *Desk) (err error) {
+	if desk.IsRevoked, desk.IsUnconfirmed = false, false; desk.Entry == nil {
+		return registry.putDesk(desk)
+	}
+	registry.NeedsRoster = true
+	// Another desk may have taken the address while this one was shut out.
+	if err = registry.checkAddressIsFree(desk.Entry.Address, desk); errors.Is(err, errAddressTaken) {
+		desk.Entry.Address, err = netip.AddrPort{}, nil
+	}
+	return errors.Join(err, registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
 }

@@ -101,6 +101,11 @@ func (operator *Operator) issueInvitations(
 				return err
 			}
 			result := Issued{Desk: cmp.Or(desk, &Desk{Name: invitee.Name})}
+			if desk == nil {
+				if err := registry.recordUnknownRevocation(result.Desk); err != nil {
+					return err
+				}
+			}
 			switch state := result.GetState(now); {
 			case state == StateExpired, isRenewal && state == StateInvited:
 				result.Invitation, result.IsUnprinted = registry.drawInvitation(), repeatsOpen

@@ -47,7 +47,7 @@ type Recovery struct {
 	SuspendedNames []string
 	// ReleasedNames are the desks that have lost their index, because the roster may list another desk there.
 	ReleasedNames []string
-	// CancelledNames are the desks that the roster's signer may have revoked, and whose invitations are cancelled.
+	// CancelledNames are the desks that the roster's signer may have revoked, and whose invitations are cancelled. No import invites them before Readmit.
 	CancelledNames []string
 	// DroppedIndexes are those at which a fork admits a key that the next roster lacks.
 	DroppedIndexes []roster.Index

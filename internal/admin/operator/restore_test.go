@@ -3,14 +3,17 @@ package operator
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/store"
+	"treecast/internal/testutil/knownbug"
 )
 
 // takeSnapshot copies the whole state directory.
@@ -229,4 +232,82 @@ func TestSnapshotKeepsADeskThatReturnedAfterItsRevocation(t *testing.T) {
 	if snapshot.recoverFrom(f); !snapshot.publishRoster().IsActive(1) {
 		t.Error("the member is revoked again")
 	}
+}
+
+func listInvitees(count int) (list []Invitee, names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprint("invited ", index))
+		list = append(list, Invitee{Name: names[index]})
+	}
+	return list, names
+}
+
+// listInvitedNames imports list.
+func (f *fixture) listInvitedNames(list []Invitee) (names []string) {
+	f.t.Helper()
+	results, err := f.InviteList(list, time.Hour, false)
+	checkNoError(f.t, err)
+	for _, result := range results {
+		if result.Invitation != nil {
+			names = append(names, result.Name)
+		}
+	}
+	return names
+}
+
+func TestImportAwaitsTheRevocationsThatTheRosterHasEvicted(t *testing.T) {
+	f := newFixture(t)
+	list, names := listInvitees(roster.MaxRevocationIDCount + 3)
+	f.listInvitedNames(list)
+	restored := f.restoreBackup()
+	f.joinAndCheckIn(f.rotate(names[0]))
+	checkNoError(t, f.Revoke(names[2:]))
+	f.publishRoster()
+	if cancelled := restored.recoverFrom(f).CancelledNames; !slices.Equal(cancelled, names[:3]) {
+		t.Errorf("recover names %q; expected %q", cancelled, names[:3])
+	}
+	if named, err := restored.Identify(5, names[0]); err != nil || named.GetState(time.Now()) != StateMember {
+		t.Errorf("the desk that has joined is %+v with the error %v; expected a member", named, err)
+	}
+	checkNoError(t, restored.Revoke(names[2:3]))
+	_, err := restored.InviteList(list, time.Hour, false)
+	checkError(t, err, "could invite a revoked desk")
+	if count, err := restored.Readmit(nil); err != nil || count != 1 {
+		t.Errorf("Readmit returns %d and %v; expected 1 desk", count, err)
+	}
+	if invited := restored.listInvitedNames(list); !slices.Equal(invited, names[1:2]) {
+		t.Errorf("the import has invited %q; expected %q", invited, names[1])
+	}
+}
+
+// importAfterLaterRevocations invites count desks after a backup and revokes all but the last. It returns those that an import invites after the recovery.
+func importAfterLaterRevocations(t *testing.T, count int) []string {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	list, names := listInvitees(count)
+	f.listInvitedNames(list)
+	checkNoError(t, f.Revoke(names[:count-1]))
+	f.publishRoster()
+	restored.recoverFrom(f)
+	restored.listInvitedNames(list)
+	// The revocations outlast their IDs.
+	for range roster.MaxRevocationIDCount {
+		restored.joinAndCheckIn(restored.rotate("0"))
+		restored.publishRoster()
+	}
+	return restored.listInvitedNames(list)
+}
+
+func TestImportInvitesNoDeskThatWasInvitedAndRevokedSinceTheBackup(t *testing.T) {
+	if invited := importAfterLaterRevocations(t, 3); !slices.Equal(invited, []string{"invited 2"}) {
+		t.Errorf("the import has invited %q; expected only the last desk", invited)
+	}
+}
+
+func TestImportInvitesNoneOfManyDesksThatWereInvitedAndRevokedSinceTheBackup(t *testing.T) {
+	var violation error
+	if invited := importAfterLaterRevocations(t, roster.MaxRevocationIDCount+2); len(invited) > 1 {
+		violation = fmt.Errorf("the import has invited %q", invited)
+	}
+	knownbug.ExpectFailure(t, "evicted-revocation-permits-invitation", violation)
 }

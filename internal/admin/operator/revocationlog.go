@@ -275,8 +275,10 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 		case desk.IsUnconfirmed && desk.Entry != nil && other.Contains(desk.Index) && (len(unknown) > 0 || !isComplete):
 			desk.IsContested = true
 			desk.cancelInvitations()
-		case !isComplete && recovery.IsFork && desk.canBeAdmitted(time.Now()):
+		case !isComplete && recovery.IsFork && desk.canBeAdmitted(time.Now()),
+			!isComplete && desk.Entry == nil && desk.GetState(time.Now()) == StateExpired:
 			recovery.CancelledNames = append(recovery.CancelledNames, desk.Name)
+			desk.IsUnconfirmed = desk.IsUnconfirmed || desk.Entry == nil && !desk.IsRevoked
 			desk.cancelInvitations()
 		default:
 			continue
@@ -286,6 +288,15 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 	// A backup can precede the roster with its cancellations.
 	registry.PendingCancellations = slices.DeleteFunc(registry.PendingCancellations, func(secret []byte) bool { return other.Revocations.HasCancellation(unknown, secret) })
 	return err
+}
+
+// recordUnknownRevocation stores desk, which the registry lacks, as revoked if another copy has revoked its name.
+func (registry *registry) recordUnknownRevocation(desk *Desk) error {
+	if !registry.Revocations.HasCancellation(registry.Revocations.IDs, registry.getCancellationSecret(desk)) {
+		return nil
+	}
+	desk.IsRevoked, desk.WasRevoked, desk.IsCancellationLogged = true, true, true
+	return registry.putDesk(desk)
 }
 
 func (network Network) isCancellationPending(secret []byte) bool {

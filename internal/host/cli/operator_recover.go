@@ -154,7 +154,8 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 	}
 	fmt.Println(`  - Compare "treecast operator list" and "parameters" with your changes since the backup,`)
 	fmt.Println("    and repeat any that is missing.")
-	if printNames("These desks may have been revoked, so their invitations are cancelled. Revoke or invite each:", recovery.CancelledNames); !recovery.IsFork {
+	if printNames("The roster shows only its latest revocations, so these desks may have been revoked. Before you invite any,\n"+
+		"    repeat each revoke of a desk that had not joined, and then run \"treecast operator readmit --all\":", recovery.CancelledNames); !recovery.IsFork {
 		fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
 	}
 	fmt.Println(`  - No backup has a directory's database. If "treecast operator directories" shows your node as erased or stopped,`)
