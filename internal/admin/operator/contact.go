@@ -11,6 +11,7 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
 	"treecast/internal/host/desk"
 	"treecast/internal/host/wait"
 )
@@ -73,6 +74,8 @@ type contact struct {
 	networkTime, sampledAt time.Time
 	isTimeProven           bool
 	chain                  chainView
+	// followedSince is that of node.ChainStatus.
+	followedSince clock.Network
 }
 
 func (contact contact) hasLastingLink() bool {
@@ -129,6 +132,7 @@ func (monitor *contactMonitor) recordStatus(status node.Status) {
 	defer monitor.mutex.Unlock()
 	contact := &monitor.contact
 	contact.chain.recordStatus(status.Chain)
+	contact.followedSince = status.Chain.FollowedSince
 	contact.knownSerial = max(contact.knownSerial, status.KnownRosterSerial)
 	if contact.unprovenSince.IsZero() && contact.knownSerial > contact.provenSerial {
 		contact.unprovenSerial, contact.unprovenSince = contact.knownSerial, now

@@ -90,7 +90,7 @@ func (registry *registry) listContestedDesks(newest *roster.Roster) ([]*Desk, er
 		}
 		isUnspread := registry.FirstUnspreadIndex != 0 && desk.Index >= registry.FirstUnspreadIndex && !desk.IsRecovered
 		mayFollowGap := newest.Serial > desk.SerialBeforeEntry+roster.RestorationSerialGap-maxUnspreadRosterCount
-		isLaterThanRestoration := registry.NeedsSerialGap && desk.RevisionBeforeEntry > registry.RestoredRevision
+		isLaterThanRestoration := desk.RevisionBeforeEntry > registry.RestoredRevision
 		switch index, isListed := newest.FindMember(desk.Entry.Keys.Identity); {
 		case isListed && index != desk.Index:
 			isContested[desk.Index], isContested[index] = true, true

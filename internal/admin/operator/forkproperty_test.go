@@ -15,10 +15,12 @@ import (
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/testutil/knownbug"
 )
 
-var forkSeedCount = flag.Int("fork-seeds", 12, "the number of seeds of TestForksUndoNoRevocation")
+var (
+	forkSeedCount = flag.Int("fork-seeds", 12, "the number of seeds of TestForksUndoNoRevocation")
+	forkCopyCount = flag.Int("fork-copies", 2, "the most copies of the registry in TestForksUndoNoRevocation")
+)
 
 // deskKey is the key that one invitation admits at one copy of the registry.
 type deskKey struct {
@@ -65,12 +67,13 @@ type forkModel struct {
 func TestForksUndoNoRevocation(t *testing.T) {
 	t.Parallel()
 	for seed := range *forkSeedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkNoError(t, runForkModel(t, seed, 2)) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkNoError(t, runForkModel(t, seed, *forkCopyCount)) })
 	}
 }
 
+// With this seed, two copies assign one index with serials that are close together.
 func TestThreeCopiesUndoNoRevocation(t *testing.T) {
-	knownbug.ExpectFailure(t, "three-copies-keep-second-key", runForkModel(t, 79, 3))
+	checkNoError(t, runForkModel(t, 79, 3))
 }
 
 // runForkModel returns the first undone revocation.

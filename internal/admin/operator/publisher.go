@@ -8,7 +8,9 @@ import (
 	"net/netip"
 	"time"
 
+	"treecast/internal/core/follower"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/wait"
 )
@@ -34,6 +36,8 @@ type publication struct {
 	aloneSince time.Time
 	// hasReachedNetwork is that of the contact on which obstacle rests.
 	hasReachedNetwork bool
+	// followedSince is that of the same contact.
+	followedSince clock.Network
 	// unspreadCount is the number of rosters that were signed since the contact had spreadSerial, and since aloneSince.
 	unspreadCount int
 	spreadSerial  uint64
@@ -105,7 +109,10 @@ func (server *server) pollRegistry() {
 		server.monitor.discardPastContact()
 	}
 	contact := server.monitor.getContact()
-	state.hasReachedNetwork = contact.hasReachedNetwork
+	state.hasReachedNetwork, state.followedSince = contact.hasReachedNetwork, contact.followedSince
+	if state.followedSince.Sub(previous.followedSince) > follower.StaleTimeout {
+		server.operator.ownBranch.Store(nil) // This process may be an image of one that has continued the branch.
+	}
 	// The confirmation moves to memory, so that no later copy of the registry has it.
 	if err == nil && state.network.IsAlone {
 		state.aloneSince = time.Now()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/admin/enrollment"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/knownbug"
 )
@@ -114,6 +115,32 @@ func TestMemoryImageWithManyMoreRevocationsUndoesNone(t *testing.T) {
 		outdated = image.publishRoster()
 	}
 	knownbug.ExpectFailure(t, "memory-image-undoes-revocation", describeUndoneRevocation(revoking, outdated))
+}
+
+func TestMemoryImageStartsABranchAfterAJumpOfTime(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, f *fixture) {
+		f.joinAndCheckIn(f.rotate("1"))
+		status := newLinkedStatus(true, f.publishRoster().Serial)
+		status.Chain.FollowedSince = clock.Network(time.Now().UnixNano())
+		image := f.takeImage()
+		service := image.createServer()
+		service.monitor.recordStatus(status)
+		service.pollRegistry()
+		image.ownBranch.Store(f.ownBranch.Load())
+		if service.pollRegistry(); image.ownBranch.Load() == nil {
+			t.Error("the branch has ended without a jump")
+		}
+		checkNoError(t, f.Revoke([]string{"0"}))
+		revoking, outdated := f.publishRoster(), (*roster.Roster)(nil)
+		status.Chain.FollowedSince = status.Chain.FollowedSince.Add(time.Minute)
+		service.monitor.recordStatus(status)
+		service.pollRegistry()
+		for range roster.MaxRevocationIDCount + 2 {
+			image.joinAndCheckIn(image.rotate("1"))
+			outdated = image.publishRoster()
+		}
+		checkNoError(t, describeUndoneRevocation(revoking, outdated))
+	})
 }
 
 func TestMergeReadmitsNoDeskThatWasRevokedByName(t *testing.T) {
