@@ -15,18 +15,11 @@ From reading, unless a run is named:
 
 - `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
 
-## From a review of the fixes
-
-From reading:
-
-- `appoint` ignores the relays of a roster that a restored registry has never seen, and may then rule out a loss too early.
-
 ## From the independent tests of the fixes after 3a421ae9
 
 From reading, unless a run is named:
 
-- After over 32 revocations since a backup, `recover` omitted the earliest invitees in one run, so an import may invite them again.
-- A relay that joins and becomes a reader within skipped rosters is not counted by `appoint`, which could hide a loss. The margin for samples of 128 relays has not run on processes.
+- The margin of `appoint` for samples of 128 relays has not run on processes.
 - One run of `forward --watch '*'` stalled for about 110 s and missed its tip, on the old build and the new one. It did not recur.
 
 ## From random schedules

@@ -164,6 +164,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A failback silently undid a published revocation](equal-serial-undoes-revocation.md)
 - [Relays that lost `data_dir` returned to their first roster and formed a second network](erased-relays-fork-network.md)
 - [After a flood without a quorum, a stored tip could never be listed](evicted-early-key-strands-tip.md)
+- [Open: an import can invite a desk that was invited and revoked since the backup](evicted-revocation-permits-invitation.md)
 - [Wrong exclusions stopped a network of six relays](exclusions-stop-small-network.md)
 - [An ended channel's name was silently freed](exhausted-name-is-forgotten.md)
 - [An exhausted name opened a new channel after 4,096 other names](exhausted-name-silently-reopens.md)
@@ -262,6 +263,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A channel gap can name a tip that the reader has](idle-channel-gets-needless-gap.md)
 - [Channels ended for outages and gaps that they never had](immediate-restart-ends-channel.md)
 - [A repeated import ignored a corrected `relay`, `email` or `domain`](import-ignores-corrections.md)
+- [After a restoration, an import invited a desk that was revoked before it had joined](import-invites-revoked-invitee.md)
 - [After `recover`, an import could not set the backup's failure domain](import-keeps-adopted-domain.md)
 - [An import ignored `Relay?`, and invited a repeated header](import-misses-header-variants.md)
 - [`invite --csv` took a data row for the header](import-takes-row-for-header.md)
@@ -395,6 +397,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A member that did not relay became a relay on a new computer](new-computer-publishes-address.md)
 - [New directories signed nothing if only the operator reached the old ones](new-directories-wait-for-a-cut-off-set.md)
 - [A new signing key on a returned primary undid its standby's revocation](new-key-bypasses-recovery.md)
+- [Open: readers that have joined since a backup can give every desk a gap](new-readers-cause-a-gap.md)
 - [A desk that became a relay claimed the tips that it had skipped](new-relay-claims-skips.md)
 - [Relays that joined together never delivered an older channel](new-relays-drop-old-channel.md)
 - [A tip with many missing predecessors waited for the whole catch-up](new-tips-wait-for-catch-up.md)
@@ -404,7 +407,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After `recover --no-network`, a later `recover` dropped a revocation](no-network-drops-revocation.md)
 - [After `recover --no-network`, a host could sign more rosters than its standby skips](no-network-exceeds-serial-gap.md)
 - [False confirmations on a partitioned host undid its standby's revocations](no-network-fork-undoes-revocation.md)
-- [A note below a spreadsheet's list became a desk](note-becomes-desk.md)
+- [Open: a note below a list of bare names becomes a desk](note-becomes-desk.md)
 - [U+FFFC had no label and no warning](object-replacement-is-not-flagged.md)
 - [Restoring an old backup revoked the desks that had returned since](old-backup-revokes-returned-desk.md)
 - [A returning desk fetched up to 1,024 old tips ahead of new ones](old-heads-delay-new-tips.md)
@@ -597,7 +600,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [256 revoked logins blocked `inbox` for a week](revoked-logins-block-inbox.md)
 - [Relays that were revoked while down formed their own network](revoked-majority-accepts-tips.md)
 - [A revoked majority accepts tips until it reaches the service](revoked-majority-without-service.md)
-- [Open: readers that were revoked since a backup can give every desk a gap](revoked-readers-cause-a-gap.md)
+- [Readers that were revoked since a backup gave every desk a gap](revoked-readers-cause-a-gap.md)
 - [A revoked desk could read through a relay with a full disk](revoked-reads-through-full-relay.md)
 - [One link to a revoked relay let a restored backup undo that revocation](revoked-relay-confirms-backup.md)
 - [`recover` trusted revoked relays if they were most of the backup's](revoked-relays-confirm-recovery.md)
@@ -715,7 +718,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A minority whose TCP links were reset accepted tips for 4 to 7 s](tcp-reset-minority-accepts.md)
 - [Closing the terminal skipped the erasure](terminal-hangup-skips-erasure.md)
 - [After a restart, a stolen login link was reported as expired](third-use-reported-as-expired.md)
-- [Open: after merges among three copies, a revoked desk can keep a key](three-copies-keep-second-key.md)
+- [After merges among three copies, a revoked desk kept a key](three-copies-keep-second-key.md)
 - [Three forgers gave readers false gaps](three-forgers-cause-time-gaps.md)
 - [After all clocks stepped back at a restart, tips stayed pending for an hour](time-steps-back-before-rosters.md)
 - [A tip was accepted just as every log removed it](tip-accepted-as-logs-remove-it.md)
@@ -753,6 +756,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`invite` and `rotate` did not say that an unprinted invitation was stored](unprinted-invitation-is-stored.md)
 - [A bad sector in a stored roster crashed the node at every start](unreadable-roster-crashes-node.md)
 - [A node that said it refused tips stored them](unready-node-stores-tips.md)
+- [A new epoch lost an accepted tip without a gap under a roster that `appoint` did not count](unseen-roster-hides-loss.md)
 - [Broadcasts that never left their sender were accepted](unsent-feed-accepted-after-read-errors.md)
 - [Relays that missed the roster with their new keys stopped the network](unspread-key-changes-stall-network.md)
 - [A new desk got a roster that no relay had](unspread-roster-reaches-new-desk.md)

@@ -1,4 +1,4 @@
-# A note below a spreadsheet's list became a desk
+# Open: a note below a list of bare names becomes a desk
 
 **Found by** an independent test of ordinary set-ups.
 
@@ -19,6 +19,7 @@
 
 **Cost.** Such a real desk has to be given a value.
 
-**Limit.** In a list in which most desks have only a name, an adjacent note has the same bytes as one more desk. Refusing it would refuse every plain list of names.
+**Why the rest stays.** In a list in which most desks have only a name, an adjacent note has the same bytes as one more desk, and any text is a valid name. So a parser can only accept both files or refuse both.
+To refuse both is to refuse every plain list of names, which the guide permits and earlier releases import. A list of words such as "updated" would miss other notes and languages, and refuse real names.
 Its invitation has no email address, and admits nobody unless the operator hands it out.
 `TestNoteBelowBareNamesDoesNotBecomeADesk` is expected to fail.

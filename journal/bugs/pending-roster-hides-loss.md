@@ -10,7 +10,7 @@
 The tester also saw, by reading, that half of a sample of 128 proves little. The sample's share is now lowered by three standard deviations.
 
 **Failed attempt.** The first fix counted every revoked member as a relay if the roster was no longer stored. An independent test showed a false gap after a plain restoration.
-The second missed a roster between a backup and the adopted one, as that test showed too. At such a step, each member that was revoked meanwhile now counts as a relay (`TestSkippedRosterMayHaveHadTheRevokedRelays`).
+The second missed a roster between a backup and the adopted one, as that test showed too. At such a step, each member that was revoked meanwhile then counted as a relay, which [was still too little](unseen-roster-hides-loss.md).
 That gave a false gap in `RevokedMajorityReturnsAfterTheBackup`, until the registry also recorded which rosters it has counted (`TestAdoptedRosterThatTheNodeNeverStoresProlongsNoRelayCount`).
 
 **Tests.** `TestHalfOfTheNewestRosterRulesOutNoLossUnderTheEarlierOne`, `TestRegistryKeepsTheRelayCountsOfReplacedRostersAndCountsNoReader` and `TestHalfOfASampleRulesOutNoLoss`.

@@ -1,11 +1,15 @@
-# Open: readers that were revoked since a backup can give every desk a gap
+# Readers that were revoked since a backup gave every desk a gap
 
-**Found by** an independent test of [the count of earlier relays](pending-roster-hides-loss.md), which causes it.
+**Found by** an independent test of [the count of earlier relays](pending-roster-hides-loss.md), which caused it.
 
-**Symptom.** Four readers are revoked after the backup of a single directory with four further relays. Its host is lost while another roster is pending. After `recover` and `appoint`, every desk has a gap, although nothing is missing.
+**Symptom.** Four readers are revoked after the backup of a single directory with four further relays. Its host is lost while another roster is pending. After `recover` and `appoint`, every desk had a gap, although nothing was missing.
 
-**Cause.** The restored host never sees the rosters in between, and a revoked entry does not show whether it has relayed. So those members count as lost relays.
+**Cause.** The restored host never sees the rosters in between, and a revoked entry does not show whether it has relayed. So those members counted as lost relays.
 
-**Attempts.** The version before did not count them, and lost an accepted tip without a gap. A relay count in each checkpoint would settle both, and has not been built.
+**Fix.** A member needs a new key to become a relay, and a revoked entry keeps its key. So a reader of the backup that still has its key does not count.
 
-**Test.** `TestReadersThatWereRevokedSinceTheBackupCountAsNoRelays` is expected to fail.
+**Failed attempt.** An earlier version counted no revoked member, and lost an accepted tip without a gap.
+
+**Test.** `TestUnknownRosterMayListEachMemberWithANewKey`.
+
+**Limit.** [Readers with a new key](new-readers-cause-a-gap.md) still count.

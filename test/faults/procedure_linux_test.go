@@ -13,36 +13,48 @@ import (
 	"treecast/internal/testutil/networktest"
 )
 
-// pendingDelay exceeds the time that the commands of each procedure take.
-const pendingDelay = 45 * second
+// pendingDelay exceeds the time that the commands of each procedure take. Those with several appointments need longPendingDelay.
+const pendingDelay, longPendingDelay = 45 * second, 75 * second
 
 // Each procedure of docs/operator.md works under load, while a roster is pending.
 func TestDocumentedProceduresRestoreTheNetwork(t *testing.T) {
 	spec := Spec{Relays: 7, Desks: 1, HasOperator: true}
 	networktest.RunScenarios(t, []Scenario{
 		{Name: "NoTipIsAccepted", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, IsLong: true, Run: replaceLostDirectories},
+		{Name: "NoTipIsAcceptedAndTheHostIsLost", Spec: spec, IsLong: true, Run: replaceLostHostAndDirectory},
+		{Name: "HistoryIsDiscarded", Spec: spec, IsLong: true, Run: discardHistory},
+		{Name: "DirectoriesAreErasedUnreachableAndUnlisted", Spec: Spec{Relays: 8, Desks: 1, HasOperator: true}, IsLong: true, Run: repairDirectories},
+		{Name: "KeyOfADeskIsStolen", Spec: spec, IsLong: true, Run: replaceStolenDeskKey},
 		{Name: "BackupOfTheSingleDirectory", Spec: spec, IsLong: true, Run: restoreBackup(1, false)},
 		{Name: "BackupWithFourDirectories", Spec: spec, IsLong: true, Run: restoreBackup(4, false)},
 		{Name: "BackupWithAnotherDataDirectory", Spec: spec, IsLong: true, Run: restoreBackup(4, true)},
+		{Name: "BackupLacksKeysAndNames", Spec: spec, IsLong: true, Run: restoreOutdatedBackup},
+		{Name: "ReturnFromAStandby", Spec: spec, IsLong: true, Run: returnFromStandby},
 		{Name: "DeskRefusesTheRoster", Spec: Spec{Relays: 7, Desks: 2, HasOperator: true}, IsLong: true, Run: mergeRefusingDesk},
 		{Name: "BreakInAtTheSingleDirectory", Spec: spec, Run: undoPendingRosterOfAThief(1)},
 		{Name: "BreakInWithFourDirectories", Spec: spec, IsLong: true, Run: undoPendingRosterOfAThief(4)},
+		{Name: "BreakInAfterANewSigningKey", Spec: spec, IsLong: true, Run: undoRosterOfALaterKey},
 		{Name: "BreakInThatHasRevokedOneDirectory", Spec: Spec{Relays: 6, HasOperator: true}, IsLong: true, Run: readmitOneDirectory},
 		{Name: "BreakInThatHasReplacedAllRelays", Spec: Spec{Relays: 4, HasOperator: true}, Run: readmitAllRelays},
 		{Name: "Snapshot", Spec: spec, IsLong: true, Run: restoreSnapshot},
 		{Name: "HalfOfTheRelaysAreGone", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, IsLong: true, Run: revokeLostHalf},
+		{Name: "HalfOfTheRelaysAndTheHostAreGone", Spec: Spec{Relays: 5, Desks: 1, HasOperator: true}, IsLong: true, Run: replaceLostHalfAfterBackup},
 		{Name: "RollingRestart", Spec: spec, IsLong: true, Run: restartEveryNode},
 	})
 }
 
 // startProcedure appoints the operator's node and the first relays as directories. The last two nodes then send tips.
 func startProcedure(nodes Group, directoryCount int) {
+	startProcedureWithDelay(nodes, directoryCount, pendingDelay)
+}
+
+func startProcedureWithDelay(nodes Group, directoryCount int, activationDelay time.Duration) {
 	network := nodes[0].Network
 	if directoryCount > 1 {
 		network.AppointDirectories(append(Group{network.Operator}, nodes[:directoryCount-1]...))
 	}
 	network.WaitForNewestRoster(nodes...)
-	network.SetActivationDelay(pendingDelay)
+	network.SetActivationDelay(activationDelay)
 	network.Operator.Restart()
 	senders := nodes[len(nodes)-2:]
 	senders.Broadcast(single)
@@ -87,6 +99,101 @@ func replaceLostDirectories(network *Network, nodes Group) {
 	network.WaitUntilAccepted(30*second, stalled)
 	checkIsPending(nodes[3], serial)
 	finishProcedure(nodes[2:])
+}
+
+// The erased directory of the restored host and a lost one leave no quorum.
+func replaceLostHostAndDirectory(network *Network, nodes Group) {
+	startProcedureWithDelay(nodes, 4, longPendingDelay)
+	backup, serial := network.BackUpState(), publishPendingRoster(network, "set", "max_broadcast_rate=400")
+	Group{network.Operator, nodes[0]}.Kill()
+	stalled := nodes[3].Store(single)
+	restoreState(network, backup)
+	network.RunOperator("recover")
+	network.CheckPending(2*second, stalled)
+	network.AppointDirectories(append(Group{network.Operator}, nodes[1:4]...))
+	network.WaitUntilAccepted(30*second, stalled)
+	checkIsPending(nodes[3], serial)
+	finishProcedure(nodes[1:])
+}
+
+func discardHistory(network *Network, nodes Group) {
+	startProcedure(nodes, 4)
+	serial := publishPendingRoster(network, "set", "max_broadcast_rate=400")
+	nodes.AllowNeedlessGaps() // The flag gives every desk a gap.
+	network.RunOperator("directories", "appoint", "--discard-history", network.GetOperatorKeyFlag())
+	checkIsPending(nodes[0], serial)
+	nodes.ForEach((*Node).WaitForGap)
+	finishProcedure(nodes)
+}
+
+// The pending roster revokes the first directory.
+func repairDirectories(network *Network, nodes Group) {
+	startProcedureWithDelay(nodes, 4, longPendingDelay)
+	revoked, erased, unreachable := nodes[0], nodes[1], nodes[2]
+	serial := publishPendingRoster(network, "revoke", revoked.Name)
+	network.RunOperator("directories", "replace", revoked.Name, nodes[3].Name, network.GetOperatorKeyFlag())
+	erased.Stop()
+	network.RunProgram("rm", filepath.Join(erased.Config.DataDir, "directory.db"))
+	erased.Start()
+	reappointDirectories(network)
+	unreachable.Kill()
+	network.RunOperator("directories", "replace", unreachable.Name, nodes[4].Name, network.GetOperatorKeyFlag())
+	checkIsPending(erased, serial)
+	revoked.WaitForWarning(minute, client.WarningRevoked)
+	revoked.Stop()
+	finishProcedure(nodes.Exclude(revoked, unreachable))
+}
+
+// The thief runs the node with the old key, and the desk joins on another host.
+func replaceStolenDeskKey(network *Network, nodes Group) {
+	startProcedure(nodes, 4)
+	stolen, serial := nodes[4], publishPendingRoster(network, "set", "max_broadcast_rate=400")
+	network.RunOperator("revoke", stolen.Name)
+	desk := network.JoinDesk(stolen.Name, network.RunOperator("rotate", stolen.Name))
+	checkIsPending(nodes[0], serial)
+	stolen.ExemptFromDeadline()
+	network.WaitUntil(3*pendingDelay, "the old key is refused", func() bool { return !stolen.GetStatus().IsReady })
+	finishProcedure(nodes.Exclude(stolen))
+	network.WaitForMembers(len(nodes)+1, desk)
+	checkUnread(nodes[0].Broadcast(single), stolen)
+	stolen.Stop()
+}
+
+// The signing key and the key of the operator's node are newer than the backup, and so is a desk.
+func restoreOutdatedBackup(network *Network, nodes Group) {
+	backup := network.BackUpState()
+	publishChange(nodes, "rotate-signing-key", network.GetOperatorKeyFlag())
+	publishChange(nodes, "rotate", "directory")
+	nodes = append(nodes, network.AdmitDesks(0, 1)...)
+	startProcedure(nodes, 4)
+	serial := publishPendingRoster(network, "set", "max_broadcast_rate=400")
+	restoreState(network, backup)
+	network.RunOperator("recover", "--roster", getRosterDirectory(nodes[0]))
+	rotateSigningKey(network)
+	network.RunOperator("identify", fmt.Sprint(len(nodes)), nodes[len(nodes)-1].Name)
+	checkIsPending(nodes[0], serial)
+	waitForPublication(network, serial)
+	network.RunProgram("cp", filepath.Join(network.GetStateDirectory(), "roster.bin"), nodes[0].Config.RosterFile)
+	network.WaitForHealth("the operator's node is back", func(health operator.Health) bool { return health.IsReady && health.SerialInForce > serial })
+	reappointDirectories(network)
+	finishProcedure(nodes)
+}
+
+func returnFromStandby(network *Network, nodes Group) {
+	startProcedure(nodes, 4)
+	revoked := nodes[4]
+	restoreState(network, network.BackUpState())
+	network.RunOperator("recover")
+	reappointDirectories(network)
+	network.WaitForNewestRoster(nodes...)
+	serial := publishPendingRoster(network, "revoke", revoked.Name)
+	restoreState(network, network.BackUpState())
+	network.RunOperator("recover")
+	reappointDirectories(network)
+	checkIsPending(nodes[0], serial)
+	revoked.WaitForWarning(minute, client.WarningRevoked)
+	revoked.Stop()
+	finishProcedure(nodes.Exclude(revoked))
 }
 
 func restoreBackup(directoryCount int, hasOtherDataDirectory bool) func(*Network, Group) {
@@ -157,6 +264,23 @@ func undoPendingRosterOfAThief(directoryCount int) func(*Network, Group) {
 		checkIsPending(nodes[2], serial)
 		finishProcedure(nodes)
 	}
+}
+
+// The thief has a signing key that the backup lacks.
+func undoRosterOfALaterKey(network *Network, nodes Group) {
+	backup := network.BackUpState()
+	publishChange(nodes, "rotate-signing-key", network.GetOperatorKeyFlag())
+	startProcedure(nodes, 4)
+	serial := publishPendingRoster(network, "revoke", nodes[4].Name)
+	restoreState(network, backup)
+	network.RunOperator("rotate-signing-key", "--stolen", network.GetOperatorKeyFlag())
+	network.RunOperator("recover", "--undo")
+	network.RunOperator("rotate", "directory")
+	network.RunOperator("readmit", "--all")
+	network.WaitForHealth("the readmission is published", func(health operator.Health) bool { return health.MemberCount == len(nodes)+1 })
+	reappointDirectories(network)
+	checkIsPending(nodes[0], serial)
+	finishProcedure(nodes)
 }
 
 // The readmission follows the undo's roster, under which only two of the four directories are live.
@@ -232,6 +356,28 @@ func revokeLostHalf(network *Network, nodes Group) {
 	checkIsPending(nodes[0], serial)
 	network.Log(network.Operator.TryRun("operator", "directories", "appoint", network.GetOperatorKeyFlag(), "directory", nodes[0].Name, nodes[6].Name, nodes[7].Name))
 	finishProcedure(nodes.Exclude(lost...))
+}
+
+// Three of six relays are lost with the operator's host, so a new one has to join.
+func replaceLostHalfAfterBackup(network *Network, nodes Group) {
+	startProcedureWithDelay(nodes, 4, longPendingDelay)
+	backup, serial := network.BackUpState(), publishPendingRoster(network, "set", "max_broadcast_rate=400")
+	lost, survivors := nodes[:3], nodes[3:]
+	append(Group{network.Operator}, lost...).Kill()
+	survivors.AllowNeedlessGaps() // The lost relays were a majority.
+	restoreState(network, backup)
+	network.RunOperator("recover", "--roster", getRosterDirectory(survivors[0]))
+	network.RunOperator("recover", "--no-network")
+	added := network.LaunchDesks(1, 0)
+	added.AllowNeedlessGaps()
+	network.Operator.WaitForOutput(added[0].Name, "operator", "list", "--csv", "--state", "member")
+	network.Operator.CheckRefusal("exit status 1", "operator", "revoke", lost[0].Name, lost[1].Name, lost[2].Name)
+	checkIsPending(survivors[0], serial)
+	network.RunOperator("directories", "appoint", "directory", network.GetOperatorKeyFlag())
+	survivors = append(survivors, added...)
+	network.WaitForNewestRoster(survivors...)
+	network.AppointDirectories(Group{network.Operator, survivors[0], survivors[1], added[0]})
+	finishProcedure(survivors)
 }
 
 func restartEveryNode(network *Network, nodes Group) {

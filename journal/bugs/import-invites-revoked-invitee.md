@@ -1,0 +1,14 @@
+# After a restoration, an import invited a desk that was revoked before it had joined
+
+**Found by** an independent test, as a lead. A unit test reproduced it, and the second row.
+
+**Invariant.** After `recover`, an import invites no desk that may have been revoked since the backup, until the operator has decided on it.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| Over 32 revocations follow the backup | The roster has evicted the earliest IDs, and only the merge of a fork allowed for that | The desks that have not joined become `unconfirmed`, and an import refuses until `readmit` | `TestImportAwaitsTheRevocationsThatTheRosterHasEvicted` |
+| The desk was also invited after the backup | `recover` compared the IDs only with the names that it had | An invitation compares each new name too | `TestImportInvitesNoDeskThatWasInvitedAndRevokedSinceTheBackup` |
+
+**Cost.** One more command after a recovery with that many revocations.
+
+**Limit.** [Both cases together](evicted-revocation-permits-invitation.md).
