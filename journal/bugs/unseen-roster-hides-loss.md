@@ -8,10 +8,9 @@
 |---|---|---|
 | A cut-off service revokes two of seven relays, and its side of three accepts. It is lost, and a backup is restored | No remaining node has that roster | After a restoration, all relays but two must have run, because three are a majority of the smallest roster |
 | Four relays join after the backup, and a pending roster makes them readers | A skipped roster counted only relays and revoked members | Each member with a new key counts, and all but two must have run |
-| Four new relays run while their roster is pending | They counted as witnesses of a roster that does not list them | A node's `FollowedSince` is no earlier than the activation of its first roster |
 | `appoint` runs before `recover`, or with outdated rosters, or the node has replaced the backup's roster | The stored rosters were taken for all | The gap is certain |
 
-**Tests.** `TestAppointmentRecordsALossUnderAnotherRoster` has the first three on processes. `TestRelayCountsRuleOutNoPossibleLoss` is a model of backups, restorations, revocations, new keys and roles, and
+**Tests.** `TestAppointmentRecordsALossUnderAnotherRoster` has the first two on processes, where both failed before. `TestRelayCountsRuleOutNoPossibleLoss` is a model of backups, restorations, revocations, new keys and roles, and
 skipped, pending and unspread rosters. All of its 12 seeds failed before. It also checks that a registry which has signed every roster needs no more than half of the largest.
 
 | Considered, without building | Why not |
@@ -20,7 +19,7 @@ skipped, pending and unspread rosters. All of its 12 seeds failed before. It als
 | A cut-off service publishes no change of the relays | A partition can begin just after the signature, and revocations would wait |
 | A relay count in each checkpoint | It changes the wire format, and does not show a later roster |
 
-**Wrong guess.** The first version required all relays but one. The model showed that a roster has at least four, and that a roster which is stored twice counted as a skipped one.
+**Wrong guesses.** A relay of a pending roster seemed to count as a witness of the roster before, but its node starts only at the activation. The first version required all relays but one. The model showed that a roster has at least four, and that a roster which is stored twice counted as a skipped one.
 
 **Cost.** If a restoration coincides with a lost quorum, two further relays that are down or have restarted give every desk a gap, where half were needed. That is the usual case in a large network with a single directory.
 A power failure of the operator's host counts as a restoration until its next roster. [New readers](new-readers-cause-a-gap.md) can cause a gap too.

@@ -1,9 +1,7 @@
 package faults
 
 import (
-	"path/filepath"
 	"testing"
-	"time"
 
 	"treecast/internal/admin/operator"
 	"treecast/internal/testutil/networktest"
@@ -25,7 +23,10 @@ func TestAppointmentRecordsALossUnderAnotherRoster(t *testing.T) {
 		}},
 		{Name: "RelaysOfASkippedRosterBecomeReaders", Spec: Spec{Relays: 4, HasOperator: true}, IsLong: true, Run: func(network *Network, survivors Group) {
 			backup, lost := network.BackUpState(), network.AdmitDesks(4, 0)
-			startWithLongDelay(network)
+			network.WaitForNewestRoster(network.Nodes...)
+			network.SetActivationDelay(pendingDelay)
+			network.Operator.Restart()
+			network.Nodes.Broadcast(single)
 			serial := publishPendingRoster(network, "set", "max_broadcast_rate=400")
 			for _, relay := range lost {
 				relay.Run("join", network.RunOperator("rotate", relay.Name), "--relay", "no")
@@ -35,30 +36,10 @@ func TestAppointmentRecordsALossUnderAnotherRoster(t *testing.T) {
 			network.CutOff(survivors...)
 			acceptAndLoseTip(lost)
 			checkIsPending(survivors[0], serial)
+			waitForLaterSerial(survivors[0], serial-1)
 			recoverWithGap(survivors, backup)
 		}},
-		{Name: "RelaysOfAPendingRosterSurvive", Spec: Spec{Relays: 4, HasOperator: true}, IsLong: true, Run: func(network *Network, nodes Group) {
-			lost := nodes[:2]
-			startWithLongDelay(network)
-			serial := publishPendingRoster(network, "set", "max_broadcast_rate=400")
-			survivors := append(network.LaunchDesks(4, 0), nodes[2:4]...)
-			serial = waitForSpreadRoster(network, serial)
-			time.Sleep(15 * second) // The new relays have then fetched that roster, and run.
-			network.CutOff(survivors...)
-			acceptAndLoseTip(lost)
-			checkIsPending(nodes[2], serial)
-			network.RunProgram("rm", filepath.Join(network.Operator.Config.DataDir, "directory.db"))
-			network.LaunchService()
-			appointWithGap(survivors)
-		}},
 	})
-}
-
-func startWithLongDelay(network *Network) {
-	network.WaitForNewestRoster(network.Nodes...)
-	network.SetActivationDelay(pendingDelay)
-	network.Operator.Restart()
-	network.Nodes.Broadcast(single)
 }
 
 // waitForSpreadRoster returns the first serial above serial that the relays have.
@@ -79,14 +60,11 @@ func acceptAndLoseTip(relays Group) {
 }
 
 func recoverWithGap(survivors Group, backup string) {
-	restoreState(survivors[0].Network, backup)
-	survivors[0].Network.RunOperator("recover")
-	appointWithGap(survivors)
-}
-
-func appointWithGap(survivors Group) {
-	survivors[0].Network.Helper()
-	reappointDirectories(survivors[0].Network)
+	network := survivors[0].Network
+	network.Helper()
+	restoreState(network, backup)
+	network.RunOperator("recover")
+	reappointDirectories(network)
 	survivors.ForEach((*Node).WaitForGap)
 	survivors[0].Broadcast(single)
 }

@@ -10,8 +10,6 @@ import (
 type continuity struct {
 	startedAt  clock.Local
 	observedAt clock.Instant
-	// listedAt is the activation of the process's first roster. A member that becomes a relay restarts, and counts in no earlier majority.
-	listedAt clock.Network
 }
 
 func (state *continuity) observeTime(now clock.Instant) {
@@ -25,7 +23,7 @@ func (state *continuity) observeTime(now clock.Instant) {
 func (node *Node) getFollowedSince(now clock.Local) clock.Network {
 	state, instant := node.continuity, node.clock.GetInstant(now)
 	if state.observeTime(instant); !node.clock.IsSynchronized() {
-		return max(instant.Network, state.listedAt)
+		return instant.Network
 	}
-	return max(instant.Network.Add(state.startedAt.Sub(now)), state.listedAt)
+	return instant.Network.Add(state.startedAt.Sub(now))
 }

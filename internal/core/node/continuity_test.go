@@ -6,12 +6,7 @@ import (
 	"time"
 
 	"treecast/internal/core/node"
-	"treecast/internal/core/schedule"
-	"treecast/internal/format/clock"
-	"treecast/internal/format/onion"
-	"treecast/internal/format/roster"
 	"treecast/internal/lab/sim"
-	"treecast/internal/testutil/rostertest"
 	"treecast/internal/testutil/scenariotest"
 )
 
@@ -40,21 +35,5 @@ func TestOnlyAPossibleRollbackInterruptsFollowingTheChain(t *testing.T) {
 				t.Errorf("%d nodes report an interruption after the error %v; expected %d", interruptedCount, err, expectedCount)
 			}
 		})
-	}
-}
-
-// Such a relay is in no majority of the roster in force, so it cannot show that none has confirmed a later head.
-func TestRelayOfAPendingRosterFollowsFromItsActivation(t *testing.T) {
-	core := newProbingNode(t)
-	pending := rostertest.SignUpdate(t, core.network.Operator, core.network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
-		header.ActivationRound = schedule.NewTimetable(header.Parameters).GetRound(clock.Network(core.now.Add(30 * time.Second)))
-		return members
-	})
-	core.Node = node.New(node.Config{
-		Roster: pending, HeaderCipher: onion.NewHeaderCipher(pending, core.network.Keys[0].Onion), Log: core.log, UploadMbitPerSecond: 100,
-	}, core.now)
-	core.answerProbes(time.Minute, 0)
-	if offset := core.GetStatus(core.now).Chain.FollowedSince.Sub(pending.GetActivation()); offset != 0 {
-		t.Errorf("FollowedSince is %v after the activation; expected 0", offset)
 	}
 }

@@ -207,7 +207,7 @@ type ChainStatus struct {
 	// MissingCount listed messages are neither delivered here nor in a gap.
 	MissingCount uint64
 	Holdings     inbox.Holdings
-	// FollowedSince is the time from which the node has its role, and remembers every head that it has confirmed, whatever has happened to its disk.
+	// FollowedSince is the time from which the node remembers every head that it has confirmed, whatever has happened to its disk.
 	FollowedSince clock.Network
 	// PooledCount messages await a verdict, the oldest since OldestPooledAge.
 	PooledCount     int
