@@ -139,7 +139,7 @@ func repairDirectories(network *Network, nodes Group) {
 	unreachable.Kill()
 	network.RunOperator("directories", "replace", unreachable.Name, nodes[4].Name, network.GetOperatorKeyFlag())
 	checkIsPending(erased, serial)
-	revoked.WaitForWarning(minute, client.WarningRevoked)
+	revoked.WaitForWarning(2*longPendingDelay, client.WarningRevoked)
 	revoked.Stop()
 	finishProcedure(nodes.Exclude(revoked, unreachable))
 }
@@ -370,6 +370,7 @@ func replaceLostHalfAfterBackup(network *Network, nodes Group) {
 	network.RunOperator("recover", "--no-network")
 	added := network.LaunchDesks(1, 0)
 	added.AllowNeedlessGaps()
+	added[0].ExemptFromDeadline() // It gets no tips until its roster is in force.
 	network.Operator.WaitForOutput(added[0].Name, "operator", "list", "--csv", "--state", "member")
 	network.Operator.CheckRefusal("exit status 1", "operator", "revoke", lost[0].Name, lost[1].Name, lost[2].Name)
 	checkIsPending(survivors[0], serial)
