@@ -220,6 +220,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A nonce file of another user made every write of the outbox fail](foreign-nonce-file-blocks-outbox.md)
 - [One forger gave readers a false gap every 5 s](forged-orphans-cause-time-gaps.md)
 - [A page from another holder of the node's port gets the inbox's login and tips](forged-page-gets-inbox-tip.md)
+- [Replaced directories continued their epoch after a loss of most disks, and a tip was lost without a gap](forgotten-epoch-hides-loss.md)
 - [After 3 minutes with a wrong date, nodes dropped all new tips](forgotten-hours-drop-new-tips.md)
 - [A node that missed heights missed a fork](fork-across-missing-heights.md)
 - [An outdated copy admitted a desk whose invitation was revoked](fork-admits-revoked-invitation.md)
@@ -380,6 +381,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A merge dropped a revocation if the restored host had given the desk a new key](merge-drops-revocation-after-new-key.md)
 - [A key whose revocation was merged became a member again](merge-keeps-revoked-join.md)
 - [A desk that was only away demanded a merge, which shut out all newer members](merge-of-ancestor-shuts-out-members.md)
+- [Open: merging the rosters of a desk that was merely away can revoke a member again](merge-of-unknown-ancestor-revokes-member.md)
 - [Merges restored retired keys, and dropped settings silently](merges-restore-retired-keys.md)
 - [A neighbor's wrong clock dated a desk's log in the future](minority-time-dates-log-in-future.md)
 - [A neighbor's old clock reordered a channel](minority-time-reorders-channel.md)

@@ -13,3 +13,5 @@
 **Cost.** The node of such a backup refuses the network's roster, so the recovery needs `--roster`.
 
 **Second form.** That recovery still joined the two lists, which put the backup's branch back. A further independent test showed that a desk with a roster between the two then took the result for a fork. The recovery now takes the successor's list as it is, which the same test checks.
+
+**Third form.** It still joined them if the successor had all IDs of the backup, and the desk was stranded 32 revocations later. The branches alone now decide (`TestRestorationWithFewRevocationsStrandsNoAbsentDesk`).

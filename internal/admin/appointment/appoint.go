@@ -111,7 +111,11 @@ func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, 
 	if err := survey.awaitMajority(ctx, sample); err != nil {
 		return nil, err
 	}
-	directories, err := appointment.collectKeys(ctx, survey, cmp.Or(survey.Epoch, recorded))
+	present := survey.Epoch
+	if present == nil || appointment.mayBeForgotten(survey, recorded) {
+		present = recorded
+	}
+	directories, err := appointment.collectKeys(ctx, survey, present)
 	if err != nil {
 		return nil, err
 	}
@@ -261,6 +265,10 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	if isQuorumLost && !survey.hasHalfFollowedSince(survey.Head.Time, appointment.findMaxRelayCount(survey.Head)) {
 		base = base.WithGap(now) // Later checkpoints may have been lost with all their holders.
 	}
+	previous := survey.Epoch
+	if appointment.mayBeForgotten(survey, recorded) {
+		base, previous = base.WithGap(now), extendGap(previous, recorded, now)
+	}
 	if appointment.DiscardsHistory || lacksQuorum && !survey.hasHistory(base) {
 		base, source = base.WithoutHistory(now, appointment.Roster.GetTokenThresholdRate()), chain.IndexFromFloor
 	} else if base.Listed.End > base.IndexStart && (appointment.RebuildsIndex || lacksQuorum && survey.findHeldEnd(base) < base.Listed.End || !survey.hasIndex(ctx, base, false)) {
@@ -270,7 +278,7 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	if isHandover {
 		sign = chain.SignHandover
 	}
-	return sign(appointment.Operator, newEpochID(now, max(survey.Epoch.ID(), recorded.ID())), survey.Epoch, base, source, directories)
+	return sign(appointment.Operator, newEpochID(now, max(survey.Epoch.ID(), recorded.ID())), previous, base, source, directories)
 }
 
 // newEpochID returns an ID above highest. It differs between two hosts even if network time has stepped back since highest.

@@ -38,6 +38,8 @@ type DirectorySet struct {
 	CheckpointTime time.Time    `json:"checkpoint_time,omitzero"`
 	IsFresh        bool         `json:"fresh"`
 	HasConflict    bool         `json:"conflict"`
+	// IsReplaced: the operator has signed a later epoch, which no relay has.
+	IsReplaced bool `json:"replaced,omitempty"`
 }
 
 // DirectoryReport describes one directory.
@@ -68,10 +70,11 @@ func (operator *Operator) readDeskNames() (deskNames, error) {
 	return names, err
 }
 
-func describeDirectories(survey *appointment.Survey, names deskNames) DirectorySet {
+func (operator *Operator) describeDirectories(survey *appointment.Survey, names deskNames) DirectorySet {
+	recorded, _ := appointment.Record(operator.path).Read(operator.loadedNetwork.Load().Operator) // An appointment reports the error.
 	set := DirectorySet{
 		Epoch: survey.Epoch.Number(), Directories: []DirectoryReport{},
-		Height: survey.Head.Height, IsFresh: survey.IsFresh, HasConflict: survey.HasConflict,
+		Height: survey.Head.Height, IsFresh: survey.IsFresh, HasConflict: survey.HasConflict, IsReplaced: survey.HasOutlasted(recorded),
 	}
 	if survey.Head.Time != 0 {
 		set.CheckpointTime = time.Unix(0, int64(survey.Head.Time)).UTC()
@@ -150,7 +153,7 @@ func (operator *Operator) SurveyDirectories(ctx context.Context) (DirectorySet, 
 		return DirectorySet{}, err
 	}
 	survey := caller.SurveyRelays(ctx, append(caller.SampleRelays(surveySampleSize), directoryIndex))
-	return describeDirectories(survey, names), survey.CheckAnswered()
+	return operator.describeDirectories(survey, names), survey.CheckAnswered()
 }
 
 // DirectoryChange describes the next set of directories by the names of desks.

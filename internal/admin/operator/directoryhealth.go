@@ -47,7 +47,7 @@ func (server *server) surveyDirectories(ctx context.Context, getStatus func() no
 			names, _ = server.operator.readDeskNames() // The indexes stand in for the names.
 			namedEpoch = survey.Epoch.ID()
 		}
-		latest := DirectoryHealth{DirectorySet: describeDirectories(survey, names), OldestPooledSeconds: status.OldestPooledAge.Seconds()}
+		latest := DirectoryHealth{DirectorySet: server.operator.describeDirectories(survey, names), OldestPooledSeconds: status.OldestPooledAge.Seconds()}
 		// The node's own view cannot be forged by a directory.
 		latest.IsFresh, latest.HasConflict = status.IsFresh, status.HasConflict || latest.HasConflict
 		latest.IsKnown = status.IsFresh && latest.LiveCount == len(latest.Directories) || time.Since(startedAt) > 2*follower.StaleTimeout
@@ -81,6 +81,8 @@ func (set DirectorySet) ListWarnings() (warnings []client.Warning) {
 	warn(count > 0 && !set.IsFresh && !set.HasConflict, "no_checkpoints", `no new checkpoint arrives, so %s; see "treecast operator directories"`, pending)
 	warn(set.HasConflict, "checkpoint_conflict",
 		`the directories have signed two different chains, so %s; at least two are corrupt or were rolled back; replace them with %s NAME..."`, pending, appoint)
+	warn(set.IsReplaced, "epoch_unknown",
+		`you have replaced these directories, but no relay has that epoch, and its tips may be lost; repeat %s NAME..."`, appoint)
 	return warnings
 }
 

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -89,8 +88,7 @@ func (network *Network) setRevocations(log roster.RevocationLog) {
 // would put one back, by which desks with a roster between the two would take the result for a fork.
 func (network *Network) mergeRevocations(newest *roster.Roster, isSuccessor bool) {
 	own := network.Revocations
-	if isSuccessor && !network.isStolen(newest) && !newest.Revocations.Covers(roster.Header{Serial: math.MaxUint64, Revocations: own}) &&
-		newest.Revocations.MayCover(roster.Header{Serial: math.MaxUint64, Revocations: own}) {
+	if isSuccessor && !network.isStolen(newest) && newest.Revocations.MayHaveEvicted(own) {
 		own = roster.RevocationLog{IsPresent: true, ReplacedEnd: own.ReplacedEnd}
 	}
 	network.setRevocations(own.Merge(newest.Header))

@@ -608,3 +608,51 @@ func TestOldBackupRevokesNoDeskThatHasReturned(t *testing.T) {
 		}
 	}
 }
+
+// The network's roster has evicted the backup's branch, but still has its IDs.
+func TestRestorationWithFewRevocationsStrandsNoAbsentDesk(t *testing.T) {
+	f := newFixture(t)
+	_, names := listInvitees(roster.MaxRevocationIDCount + roster.MaxRevocationBranchCount + 2)
+	revoke := func(f *fixture, names ...string) *roster.Roster {
+		f.Operator = New(f.path)
+		for _, name := range names {
+			checkNoError(t, f.Revoke([]string{f.invite(name, time.Hour).Name}))
+		}
+		return f.publishRoster()
+	}
+	revoke(f, names[0])
+	restored, held := f.restoreBackup(), revoke(f, names[1])
+	for _, name := range names[2 : 2+roster.MaxRevocationBranchCount] {
+		revoke(f, name)
+	}
+	restored.recoverFrom(f)
+	next := revoke(restored, names[2+roster.MaxRevocationBranchCount:]...)
+	if err := held.CheckUpdate(next.Certificate()); err != nil && !errors.Is(err, roster.ErrRevocationsUnchecked) {
+		t.Errorf("a desk that was away since roster %d is stranded: %v", held.Serial, err)
+	}
+}
+
+func TestMergeOfAnAncestorThatTheBackupLacksRevokesNoMember(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	checkNoError(t, f.Revoke([]string{"0"}))
+	f.publishRoster()
+	ancestor := f.restoreBackup()
+	for range roster.MaxRevocationIDCount + 2 {
+		f.Operator = New(f.path)
+		f.joinAndCheckIn(f.rotate("0"))
+		f.publishRoster()
+	}
+	restored.recoverFrom(f)
+	if !restored.publishRoster().IsActive(1) {
+		t.Fatal("the recovery has revoked the desk's new key")
+	}
+	var violation error
+	if restored.ImportRoster(ancestor.GetRosterFile()) == nil {
+		_, err := restored.Recover(false)
+		if checkNoError(t, err); !restored.publishRoster().IsActive(1) {
+			violation = errors.New("the merge has revoked a desk that has returned")
+		}
+	}
+	knownbug.ExpectFailure(t, "merge-of-unknown-ancestor-revokes-member", violation)
+}

@@ -55,8 +55,13 @@ func (log RevocationLog) Covers(held Header) bool {
 
 // MayCover is Covers, but also holds if log may have evicted the branches of held.
 func (log RevocationLog) MayCover(held Header) bool {
-	_, hasCommonBranch := log.countForked(held.Revocations)
-	return log.Covers(held) || !hasCommonBranch && len(log.Branches) == MaxRevocationBranchCount && len(log.listMissing(held.Revocations)) == 0
+	return log.Covers(held) || log.MayHaveEvicted(held.Revocations)
+}
+
+// MayHaveEvicted reports whether log has none of the branches of other, but may descend from it.
+func (log RevocationLog) MayHaveEvicted(other RevocationLog) bool {
+	_, hasCommonBranch := log.countForked(other)
+	return !hasCommonBranch && len(log.Branches) == MaxRevocationBranchCount && len(log.listMissing(other)) == 0
 }
 
 // ListForked returns the IDs of other that log has not inherited. Unless isComplete, other may have evicted more.
