@@ -109,10 +109,8 @@ func (server *server) pollRegistry() {
 		server.monitor.discardPastContact()
 	}
 	contact := server.monitor.getContact()
-	state.hasReachedNetwork, state.followedSince = contact.hasReachedNetwork, contact.followedSince
-	if state.followedSince.Sub(previous.followedSince) > follower.StaleTimeout {
-		server.operator.ownBranch.Store(nil) // This process may be an image of one that has continued the branch.
-	}
+	state.hasReachedNetwork = contact.hasReachedNetwork
+	server.endBranchAfterJump(&state, contact)
 	// The confirmation moves to memory, so that no later copy of the registry has it.
 	if err == nil && state.network.IsAlone {
 		state.aloneSince = time.Now()
@@ -154,6 +152,14 @@ func (server *server) pollRegistry() {
 		server.Logger.Warn("cannot publish a roster", "reason", state.obstacle)
 	}
 	server.state.Store(&state)
+}
+
+// endBranchAfterJump allows for a process that is resumed from an image, whose original has continued the branch.
+func (server *server) endBranchAfterJump(state *publication, contact contact) {
+	if contact.followedSince.Sub(state.followedSince) > follower.StaleTimeout {
+		server.operator.ownBranch.Store(nil)
+	}
+	state.followedSince = contact.followedSince
 }
 
 // finishReadmission makes a postponed change of the directory node's key, once the relays use a roster of the present signing key.

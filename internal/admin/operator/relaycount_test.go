@@ -92,12 +92,13 @@ func (model *lossModel) listOtherDesks() []*Desk {
 // changeMember admits or revokes a desk, or gives it a new key and role. The registry refuses a change that leaves too few relays.
 func (model *lossModel) changeMember() {
 	desks := model.listOtherDesks()
-	name, issued, err := desks[model.random.IntN(len(desks))].Name, Issued{}, error(nil)
-	switch model.random.IntN(3) {
+	var issued Issued
+	switch name := desks[model.random.IntN(len(desks))].Name; model.random.IntN(3) {
 	case 0:
 		model.t.Logf("revoke %s: %v", name, model.Revoke([]string{name}))
 		return
 	case 1:
+		var err error
 		issued, err = model.Rotate(name, time.Hour)
 		checkNoError(model.t, err)
 	default:

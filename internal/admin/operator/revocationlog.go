@@ -244,6 +244,13 @@ func (recovery *Recovery) contestDesk(desk *Desk) {
 	recovery.UnconfirmedNames = append(recovery.UnconfirmedNames, desk.Name)
 }
 
+// suspendInvitee cancels the invitations of a desk that may be revoked, and keeps an import from issuing another.
+func (recovery *Recovery) suspendInvitee(desk *Desk) {
+	desk.IsUnconfirmed = desk.IsUnconfirmed || desk.Entry == nil && !desk.IsRevoked
+	desk.cancelInvitations()
+	recovery.CancelledNames = append(recovery.CancelledNames, desk.Name)
+}
+
 // applyCancellations shuts out the desks that only this registry admits, if other's signer has revoked
 // them with other keys or none. It takes all desks, and precedes the merge of the logs.
 func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk, recovery *Recovery) (err error) {
@@ -273,11 +280,8 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 		case desk.IsUnconfirmed && desk.Entry != nil && other.Contains(desk.Index) && (len(unknown) > 0 || !isComplete):
 			desk.IsContested = true
 			desk.cancelInvitations()
-		case !isComplete && recovery.IsFork && desk.canBeAdmitted(time.Now()),
-			!isComplete && desk.Entry == nil && desk.GetState(time.Now()) == StateExpired:
-			recovery.CancelledNames = append(recovery.CancelledNames, desk.Name)
-			desk.IsUnconfirmed = desk.IsUnconfirmed || desk.Entry == nil && !desk.IsRevoked
-			desk.cancelInvitations()
+		case !isComplete && (recovery.IsFork && desk.canBeAdmitted(time.Now()) || desk.GetState(time.Now()) == StateExpired):
+			recovery.suspendInvitee(desk)
 		default:
 			continue
 		}
