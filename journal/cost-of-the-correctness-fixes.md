@@ -42,3 +42,22 @@ A fourth did so at 200 tips/s only.
 | bbb42787 | 3.75 and 14.8 s | 6.9 and 17.8 s |
 
 [Windows for every anonymous tip](bugs/fake-load-links-single-tips.md) then doubled the median. [The results](../docs/results.md#delivery) have those runs.
+
+Among 3,000 peers, 25a6ab51 and 7aed05ae ran alternately with the seeds 4401 to 4403. Each cell has the range of the time from the submission to 99% of the peers, in seconds. No run had a violation.
+
+| Scenario | p50 before | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| `peak` | 3.8 | 7.6 | 8.4–9.5 | 17.1–17.5 |
+| With `covert` 52 | 3.7–3.8 | 7.6 | 9.8–10.4 | 20–27 |
+| With `evade` 0.45 | 3.8 | 7.6 | 11–12 | 18 |
+| `host-loss` | 3.8 | 7.6–7.7 | 11–13 | 18 |
+| `directory-loss` | 3.8 | 7.7 | 5.1–8.5 | 17 |
+| `turn` | 4.0–4.2 | 7.8 | 13–16 | 18–19 |
+| `turn-without-monitor` | 3.8 | 7.6 | 13–18 | 27–28 |
+| With all directories down | 11–12 | 27–28 | 75–92 | 79–102 |
+| `half-behind-nat` | 8.0 | 8.0 | 18 | 18 |
+| `newsrooms` | 4.5–7.4 | 7.7–7.8 | 18 | 18–19 |
+| `busy-desk`, among 1,000 | 25–26 | 31 | 34–41 | 44–48 |
+
+A tip is also pending for longer, so more senders stop before they have their answer: 10 to 20 of about 2,900 in `peak`, against 7 to 11.
+`covert` with seed 4402 did not end within 13 minutes, because it awaited two deferred tips. Its figures are from a second run that did not await them.
