@@ -412,6 +412,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: a note below a list of bare names becomes a desk](note-becomes-desk.md)
 - [U+FFFC had no label and no warning](object-replacement-is-not-flagged.md)
 - [Restoring an old backup revoked the desks that had returned since](old-backup-revokes-returned-desk.md)
+- [After the recovery from an old backup, the operator's node never took its new key](old-backup-strands-operator-node.md)
 - [A returning desk fetched up to 1,024 old tips ahead of new ones](old-heads-delay-new-tips.md)
 - [Offers of old tips displaced a node's own lookups](old-offers-evict-lookups.md)
 - [Open: a desk that returns with an old pool causes busy answers](old-pool-starts-rationing.md)

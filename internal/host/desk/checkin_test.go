@@ -153,3 +153,35 @@ func TestRestoredRegistryDoesNotAcceptAKey(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeWithoutAJoinServiceTakesTheRosterOfItsPendingKey(t *testing.T) {
+	settings, signer, base := newMemberSettings(t)
+	var members []roster.Member
+	for index := range roster.Index(base.MemberCount()) {
+		members = append(members, base.Member(index))
+	}
+	header := base.Header
+	header.Revocations = roster.RevocationLog{IsPresent: true}.StartBranch(1).AddCancellation([]byte{0})
+	stored, err := signer.Sign(header, members)
+	requireNoError(t, err)
+	requireNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(stored))
+	for index := range 2 * roster.MaxRevocationIDCount {
+		header.Revocations = header.Revocations.StartBranch(uint32(2 + index)).AddCancellation([]byte{1, byte(index)})
+	}
+	pending, err := CreateKey(GetPendingKeyFile(settings))
+	requireNoError(t, err)
+	for _, isListed := range []bool{false, true} {
+		timeout := 3 * pollInterval
+		if header.Serial++; isListed {
+			members[0].Keys, timeout = pending.Public(), time.Minute
+		}
+		newest, err := signer.Sign(header, members)
+		requireNoError(t, err)
+		requireNoError(t, advanceRosterFile(settings, newest))
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		shorter := waitForShorterRosterFile(ctx, settings, func() node.Status { return node.Status{} })
+		if cancel(); shorter != nil != isListed {
+			t.Errorf("roster_file lists the pending key: %t, and the result is %v", isListed, shorter)
+		}
+	}
+}

@@ -42,7 +42,9 @@ func (shorter *shorterRosterError) storeRoster(settings config.Node) error {
 func waitForShorterRosterFile(ctx context.Context, settings config.Node, getStatus func() node.Status) *shorterRosterError {
 	for wait.Sleep(ctx, pollInterval) == nil {
 		status := getStatus()
-		if !hasWarning(status, "roster_stale") || !hasWarning(status, "roster_refused") {
+		pending, pendingErr := config.ReadMemberKey(GetPendingKeyFile(settings))
+		isRefusing := hasWarning(status, "roster_stale") && hasWarning(status, "roster_refused")
+		if !isRefusing && pendingErr != nil {
 			continue
 		}
 		stored := findNewestRoster(mapStoredRosters(settings))
@@ -52,7 +54,9 @@ func waitForShorterRosterFile(ctx context.Context, settings config.Node, getStat
 		}
 		// The registry has this node's revocations too, and can publish them only from the network's roster.
 		if errors.Is(err, roster.ErrFewerMembers) || errors.Is(err, roster.ErrRevocationUndone) || errors.Is(err, roster.ErrRevocationsUnchecked) {
-			if shorter := (&shorterRosterError{err, present, stored.Serial}); shorter.isConfirmedBy(status) {
+			// No neighbor can confirm the roster of a pending key, because it shuts the old key out.
+			shorter := &shorterRosterError{err, present, stored.Serial}
+			if isRefusing && shorter.isConfirmedBy(status) || pendingErr == nil && listsKey(present, pending.Public().Identity) {
 				return shorter
 			}
 		}
