@@ -32,6 +32,9 @@ A random `NAME.localhost` per login defeats kept connections, but not a reload.
 **Left open by that fix.** `inbox --no-browser` still printed a link to a page at the port, with a warning. That option now prints the file's URL,
 and the node serves no page at all, so no bookmark or program can lead a user to one. All browser tests now run on the file.
 
+**A bug of that fix.** An independent test found that a full home directory then left no way to open the inbox. The file now goes to `XDG_RUNTIME_DIR` in that case, and the error names that variable.
+The shared temporary directory was rejected, because another user could later put a page at the same URL. The test is `TestInboxFileIsInTheRuntimeDirectoryIfTheHomeIsUnwritable`.
+
 **Cost.** Scripts that took a login code from the link, and callers of `CreateInboxURL`, must change. A sandboxed browser may need a copy of the file.
 The file is tested only in Chromium on Linux, and not in a snap package.
 

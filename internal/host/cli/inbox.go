@@ -38,7 +38,7 @@ func (command *inboxCommand) Run() error {
 	}
 	pageURL, err := writeInboxPage(settings, session.Token)
 	if err != nil {
-		return fmt.Errorf("write the inbox's page: %w", err)
+		return fmt.Errorf("write the inbox's page: %w; free some space, or set XDG_RUNTIME_DIR to a private directory on another disk", err)
 	}
 	if !command.NoBrowser {
 		_ = newBrowserCommand(pageURL).Start() // The next line covers a failure.
@@ -66,6 +66,15 @@ func writeInboxPage(settings config.Node, sessionToken string) (string, error) {
 	if _, err := os.Stat(filepath.Join(home, "snap")); err == nil {
 		directory = filepath.Join(home, "treecast-inbox") // A browser from a snap package cannot read hidden directories.
 	}
+	pageURL, err := writeInboxFile(directory, settings, sessionToken)
+	// The shared temporary directory is no substitute: another user could later create a file at the URL.
+	if runtimeDirectory := os.Getenv("XDG_RUNTIME_DIR"); err != nil && filepath.IsAbs(runtimeDirectory) {
+		return writeInboxFile(filepath.Join(runtimeDirectory, "treecast"), settings, sessionToken)
+	}
+	return pageURL, err
+}
+
+func writeInboxFile(directory string, settings config.Node, sessionToken string) (string, error) {
 	if err := store.CreateDirectory(directory); err != nil {
 		return "", err
 	}
