@@ -189,6 +189,34 @@ func TestInboxRetractsACancelledTipThatMayHaveACopy(t *testing.T) {
 	}
 }
 
+func TestInboxAsksBeforeItAmendsACancelledTip(t *testing.T) {
+	f, secretText := startSendingTest(t), appendChecksum(client.NewSecret())+" linked_count 1"
+	var cancellationCount atomic.Int32
+	// The node cancels the tip, and restarts before its answer. Its scan then outlasts the page's lookup.
+	f.proxy.setInterceptor("", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		switch {
+		case request.Method == http.MethodPost:
+			t.Errorf("the page has submitted %s", request.URL)
+		case request.Method == http.MethodDelete && cancellationCount.Add(1) == 1, request.URL.Path == "/v1/replies" && cancellationCount.Load() > 0:
+			dropRequest(writer, request, node)
+		default:
+			node.ServeHTTP(writer, request)
+		}
+	})
+	for _, controls := range [][]string{{"#correct"}, {"#retract", "#confirm-retraction"}} {
+		f.activateControl("#use-secret")
+		f.fillField("#secret", secretText)
+		f.fillField("#author-text", "a text that names the source")
+		for _, control := range controls {
+			f.activateControl(control)
+		}
+		f.waitForTexts("#author-outcome", "an outcome", func(texts []string) bool {
+			return t.Failed() || len(texts) > 0 && strings.Contains(texts[0], "may be cancelled")
+		})
+		f.activateControl("#author-dialog .close-dialog")
+	}
+}
+
 func TestInboxCancelsACorrectionAndThenItsTip(t *testing.T) {
 	f := startSendingTest(t)
 	f.toggleCheckbox("#accepts-replies")

@@ -68,7 +68,7 @@ func TestInboxChecksTheSecretBeforeARetraction(t *testing.T) {
 	for _, test := range [][2]string{
 		{first + second, "several secrets"}, {second + checksum, "mistyped"}, {first + " tip_status retracted", "retracted already"},
 		{second, "Not sent. This computer has no tip"}, {"", "no tip has changed"}, {second + " tip_status retracted", "retracted already"},
-		{first + checksum, "no tip with this secret"}, {first + checksum, "Not sent. The tip is retracted already"},
+		{first + checksum, "Not sent. This computer has no tip"}, {"", "no tip has changed"}, {"", "Not sent. The tip is retracted already"},
 	} {
 		if test[0] != "" { // Otherwise the user repeats the step.
 			f.fillField("#secret", test[0])
@@ -86,7 +86,7 @@ func TestInboxCarriesTheCountsOfASecret(t *testing.T) {
 		query.Store(request.URL.RawQuery)
 		_, _ = io.WriteString(writer, `{"id":"a","state":"accepted","linked_count":2,"revision":7,"remaining":1}`)
 	})
-	secretText := appendChecksum(client.NewSecret())
+	secretText := f.storeTipWithSecret()
 	for range 2 {
 		f.activateControl("#use-secret")
 		f.fillField("#secret", secretText+" linked_count 1")
@@ -106,7 +106,8 @@ func TestInboxCarriesTheCountsOfASecret(t *testing.T) {
 }
 
 func TestInboxGivesTheCorrectionOfAnotherPageANewRevision(t *testing.T) {
-	f, secretText := startSendingTest(t), appendChecksum(client.NewSecret())+" linked_count 1"
+	f := startSendingTest(t)
+	secretText := f.storeTipWithSecret() + " linked_count 1"
 	// The desk lacks the earlier corrections, and so continues from last_revision.
 	f.proxy.setInterceptor("POST /v1/broadcasts", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 		lastRevision, _ := strconv.Atoi(request.URL.Query().Get("last_revision"))
@@ -146,7 +147,7 @@ func TestInboxReportsTheOutcomeOfAClosedDialog(t *testing.T) {
 			_, _ = io.WriteString(writer, response)
 		})
 		f.activateControl("#use-secret")
-		f.fillField("#secret", appendChecksum(client.NewSecret()))
+		f.fillField("#secret", f.storeTipWithSecret())
 		f.fillField("#author-text", "my reason")
 		f.pressKeys(kb.Escape)
 		f.waitForText("#author-outcome", "discards it")
@@ -371,7 +372,14 @@ func TestInboxPagesThePinsOfASearch(t *testing.T) {
 	f.waitForText("#feed-progress", "No more stored tips match")
 }
 
-// appendChecksum returns a text with which the page sends at once, although the node has no tip with secret.
+// storeTipWithSecret returns a text with which the page amends a new tip without asking.
+func (f sendingFixture) storeTipWithSecret() string {
+	secret := client.NewSecret()
+	_, err := f.desk.Client.StoreSubmission(f.testCtx, client.Submission{Payload: []byte(conversationTip), Secret: secret})
+	checkNoError(f.t, err)
+	return appendChecksum(secret)
+}
+
 func appendChecksum(secret client.Secret) string {
 	return fmt.Sprintf("%s secret_checksum %08x", secret, crc32.ChecksumIEEE([]byte(secret)))
 }

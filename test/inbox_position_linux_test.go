@@ -92,7 +92,7 @@ func TestInboxCountsACorrectionWithAnUnknownOutcome(t *testing.T) {
 		http.Error(writer, `{"error":"outcome_unknown"}`, http.StatusGone)
 	})
 	f.activateControl("#use-secret")
-	f.fillField("#secret", appendChecksum(client.NewSecret())+" linked_count 2 last_revision 1")
+	f.fillField("#secret", f.storeTipWithSecret()+" linked_count 2 last_revision 1")
 	f.fillField("#author-text", "text")
 	f.activateControl("#correct")
 	f.waitForText("#author-counts", "linked_count 3 last_revision 2")
@@ -103,7 +103,7 @@ func TestInboxKeepsAnAnswersDraftAndTheTextOfAFailedCorrection(t *testing.T) {
 	f.proxy.setInterceptor("GET /v1/replies", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		_, _ = io.WriteString(writer, `{"replies":[{"id":"a","kind":"question","accepts_answers":true,"payload":"d2hvPw=="}],"next_cursor":""}`)
 	})
-	secretText := appendChecksum(client.NewSecret())
+	secretText := f.storeTipWithSecret()
 	f.findReplies(secretText)
 	f.waitForText("#replies", "who?")
 	f.fillField("#replies textarea", "draft")

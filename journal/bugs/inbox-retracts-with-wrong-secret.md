@@ -4,7 +4,7 @@
 
 **Cause.** The page took the first match, and ignored the rest of the field.
 
-**Fix.** It refuses several secrets, a wrong `secret_checksum` and a retracted tip, and shows the receipt's `is_tip_unknown`. That warning came only after the sending. So for a secret without a checksum, the page first asks `GET /v1/replies` whether the node has
+**Fix.** It refuses several secrets, a wrong `secret_checksum` and a retracted tip, and shows the receipt's `is_tip_unknown`. That warning came only after the sending. So the page first asks `GET /v1/replies` whether the node has
 the tip, and otherwise sends only at a second request. A lookup that fails blocks nothing.
 
 **Test.** `TestInboxChecksTheSecretBeforeARetraction`.

@@ -105,7 +105,19 @@ func (command *retractCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	receipt, err := command.repeatCancellation(max(command.Timeout, minStoreTimeout), file.cancelTip)
+	var wasUnanswered bool
+	receipt, err := command.repeatCancellation(max(command.Timeout, minStoreTimeout), func(ctx context.Context, nodeClient *client.Client) (client.Receipt, error) {
+		receipt, err := file.cancelTip(ctx, nodeClient)
+		code := client.GetErrorCode(err)
+		// A node that has cancelled the tip and then restarted no longer knows its secret.
+		if wasUnanswered = wasUnanswered || code == "" || code == client.CodeUnavailable; wasUnanswered && code == client.CodeNotFound {
+			if list, err := nodeClient.ListReplies(ctx, file.secret, ""); err != nil || list.IsTipUnknown {
+				return receipt, &client.Error{Code: client.CodeOutcomeUnknown, Message: "an unanswered request may have cancelled the tip, " +
+					"so the retraction is not sent; if the tip was sent from another desk or has left this one, repeat the command"}
+			}
+		}
+		return receipt, err
+	})
 	switch code := client.GetErrorCode(err); {
 	case err == nil && file.lastRevision == 0 && !file.mayHaveOtherCopy(receipt.ID):
 		file.recordRetraction()
@@ -117,7 +129,7 @@ func (command *retractCommand) Run() error {
 	case code != client.CodeNotFound && code != client.CodeNotCancellable:
 		return err // The tip may be cancelled, and a retraction would then publish its reason without it.
 	case strings.HasSuffix(err.Error(), "cancel those first"):
-		printRisk(fmt.Sprintf("the tip has not left this desk, and will be published with its retraction unless you cancel that too: %v", err))
+		printRisk(fmt.Sprintf("the tip may not have left this desk, but will be published with its retraction unless you cancel that too: %v", err))
 	}
 	return command.broadcastAsAuthor(file, command.Text, client.Submission{Kind: client.KindRetraction})
 }

@@ -260,3 +260,35 @@ func TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy(t *testing.T)
 		}
 	}
 }
+
+func TestRetractSendsNothingAfterAnUnansweredCancellationOfAnUnknownTip(t *testing.T) {
+	for _, isTipUnknown := range []bool{true, false} {
+		var cancellationCount, submissionCount atomic.Int32
+		node := apitest.StartServer(t, "0123456789abcdef", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.Method == http.MethodGet:
+				fmt.Fprintf(writer, `{"member_count":5,"is_tip_unknown":%t}`, isTipUnknown)
+			case request.Method == http.MethodPost:
+				submissionCount.Add(1)
+				_, _ = io.WriteString(writer, `{"id":"a","state":"pending"}`)
+			case cancellationCount.Add(1) == 1: // The node restarts before its answer.
+				http.Error(writer, `{"error":"unavailable"}`, http.StatusServiceUnavailable)
+			default:
+				http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
+			}
+		}))
+		t.Setenv(addressVariable, node.Listener.Addr().String())
+		t.Setenv(tokenVariable, "0123456789abcdef")
+		file, err := createSecretFile(filepath.Join(t.TempDir(), "secret"), "", false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		arguments := []string{"retract", "--timeout", "0s", "--secret-file", file.path, "a reason"}
+		if code := Run(arguments); (submissionCount.Load() == 0) != isTipUnknown || (code == exitFailure) != isTipUnknown {
+			t.Errorf("with is_tip_unknown %t, retract submitted %d times and exited with %d", isTipUnknown, submissionCount.Load(), code)
+		}
+		if Run(arguments); submissionCount.Load() == 0 {
+			t.Error("the repeat of the command has not sent the retraction")
+		}
+	}
+}

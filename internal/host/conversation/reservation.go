@@ -86,7 +86,9 @@ func (log *Log) FindCancellationTarget(secret Secret) (message.ID, error) {
 	switch kind := log.index.getRecentRank(author).kind; {
 	case !exists:
 		return id, newError(client.CodeNotFound, "this node is sending no tip with this secret")
-	case logged != rank{} || kind == frameCorrection || kind == frameRetraction:
+	case logged == rank{} && kind == frameCorrection:
+		return id, newError(client.CodeNotCancellable, "its later corrections would then be sent without it; cancel those first")
+	case logged != rank{} || kind == frameRetraction:
 		return id, newError(client.CodeNotCancellable, "the tip with this secret is delivered, or has a correction or a retraction")
 	}
 	return id, nil

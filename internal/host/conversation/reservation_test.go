@@ -2,6 +2,7 @@ package conversation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -203,6 +204,9 @@ func TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret(t *testing
 	tip := f.submitRequest(Request{Kind: client.KindTip, Secret: &secret})
 	correction := f.submitRequest(Request{Kind: client.KindCorrection, Secret: &secret})
 	checkTarget("with a pending correction", message.ID{}, client.CodeNotCancellable)
+	if _, err := f.FindCancellationTarget(secret); !strings.HasSuffix(err.Error(), "cancel those first") {
+		t.Errorf("the refusal is %q; expected the suffix at which clients warn", err)
+	}
 	f.HandleReceipt(outbox.Receipt{ID: correction.ID(), State: outbox.StateCancelled})
 	checkTarget("with a cancelled correction", tip.ID(), "")
 	f.HandleReceipt(outbox.Receipt{ID: tip.ID(), State: outbox.StateCancelled})

@@ -138,18 +138,18 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   controls.disabled = true;
   setState('saving', 'Saving. Keep this page open.');
   outcome.scrollIntoView({ block: 'nearest' });
-  let receipt, submission, known, cancelledID, hasSuccessors;
+  let receipt, submission, known, cancelledID, hasSuccessors, wasUnanswered;
   try {
     known = counts && await mergeCounts(secret, counts);
     // A retraction would publish a tip that has not left. Only a correction or a copy, which another desk may have sent, still needs it.
-    if (query.kind === 'retraction') ({ cancelledID, hasSuccessors } = await cancelUnsentTip(secret));
+    if (query.kind === 'retraction') ({ cancelledID, hasSuccessors, wasUnanswered } = await cancelUnsentTip(secret));
     if (cancelledID && !known.lastRevision && !counts.mayHaveCopies && counts.tipIDs.every((tipID) => tipID === cancelledID)) {
       setState('cancelled', 'The tip had not left this desk, and is erased. Neither it nor the retraction is sent.');
       if (isInDialog()) clearField(id);
       return false;
     }
-    if (mustCheckSecret && !cancelledID && !hasSuccessors && !await checkSecret(secret)) {
-      setState('refused', 'Not sent. This computer has no tip with this secret, so it may be mistyped or that of a question. If it is correct, send again.');
+    if (mustCheckSecret && !cancelledID && !hasSuccessors && !await checkSecret(secret, wasUnanswered)) {
+      setState('refused', 'Not sent. This computer has no tip with this secret. The tip may be cancelled, or the secret may be mistyped or that of a question. If the tip has been published, send again.');
       return false;
     }
     submission = new Submission(text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision } });
@@ -169,7 +169,7 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   }
   const notes = [
     cancelledID ? ' The tip had not left this desk, and is erased.' : receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
-    hasSuccessors && ' Warning: the tip had not left this desk, but later tips of its channel need it. It will be published with its retraction unless you cancel the retraction, those tips and then the tip.',
+    hasSuccessors && ' Warning: the tip may not have left this desk, but its corrections or later tips of its channel need it. It will be published with its retraction unless you cancel all of them, the latest first.',
     receipt.linked_count && receipt.remaining !== null && query.kind !== 'retraction'
       && ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.`,
   ].filter(Boolean).join('');
@@ -214,28 +214,29 @@ function readSecret() {
   return parsed;
 }
 
-// No failure of this lookup may block a retraction.
+// Resolves to undefined if the lookup fails.
 async function isTipUnknown(secret) {
   const options = { timeoutMs: TIP_CHECK_TIMEOUT_MS };
   return fetchJSON('GET', '/v1/status', options)
     .then((status) => fetchJSON('GET', '/v1/replies', { ...options, query: { after: status.end_cursor }, headers: { 'Treecast-Secret': secret } }))
-    .then((page) => Boolean(page.is_tip_unknown), () => false);
+    .then((page) => Boolean(page.is_tip_unknown), () => undefined);
 }
 
-// Resolves to false, once for each typed secret, if that may be mistyped.
-async function checkSecret(secret) {
+// Resolves to false, once for each typed secret, if that may be mistyped or its tip cancelled.
+// A failed lookup delays no retraction, unless mayBeCancelled.
+async function checkSecret(secret, mayBeCancelled) {
   const field = getElement('secret');
   if (field.dataset.isWarned) return true;
-  if (!await isTipUnknown(secret)) return true;
+  if (!(await isTipUnknown(secret) ?? mayBeCancelled)) return true;
   if (parseSecret(field.value).secret === secret) field.dataset.isWarned = 'true';
   return false;
 }
 
 function sendAsAuthor(kind, to) {
-  const { secret, isRetracted, isForQuestion, hasChecksum, ...counts } = readSecret();
+  const { secret, isRetracted, isForQuestion, ...counts } = readSecret();
   if (isForQuestion) showOutcome(getElement('author-outcome'), 'Not sent. This is the secret of a question, which only reads its answers.');
   else if (isRetracted && !to) showOutcome(getElement('author-outcome'), 'Not sent. The tip is retracted already.');
-  else if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, counts, query: { kind, to }, mustCheckSecret: !to && !hasChecksum });
+  else if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, counts, query: { kind, to }, mustCheckSecret: !to });
 }
 
 function createReplyElement(reply) {

@@ -27,14 +27,16 @@ async function fetchStamp() {
   }
 }
 
-// Returns cancelledID if the tip with secret has not left the node and is now cancelled, or hasSuccessors if only
-// later tips of its channel prevent that. It throws if the node does not decide.
+// Returns cancelledID if the tip with secret has not left the node and is now cancelled, or hasSuccessors if later tips of its channel or
+// its corrections prevent that. wasUnanswered: an earlier request may have cancelled it. It throws if the node does not decide.
 export async function cancelUnsentTip(secret) {
+  let wasUnanswered = false;
   for (const startTime = Date.now(); ; await sleep(POLL_INTERVAL_MS)) {
     try {
       return { cancelledID: (await fetchJSON('DELETE', '/v1/broadcasts', { headers: { 'Treecast-Secret': secret } })).id };
     } catch (error) {
-      if (['not_found', 'not_cancellable', 'method_not_allowed'].includes(error.code)) return { hasSuccessors: error.message.includes('later broadcasts of its channel') };
+      if (['not_found', 'not_cancellable', 'method_not_allowed'].includes(error.code)) return { wasUnanswered, hasSuccessors: error.message.endsWith('cancel those first') };
+      wasUnanswered ||= !(error instanceof APIError);
       if ((error instanceof APIError && error.code !== 'busy') || Date.now() - startTime > CONNECT_TIMEOUT_MS) throw error;
     }
   }
