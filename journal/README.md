@@ -16,6 +16,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [A silent loss behind the live stream](history-behind-the-live-stream.md)
 - [Inbox storage](inbox-storage.md)
 - [Suspicions about gossip, the pool and the log that were no bugs](leads-of-the-inbox.md)
+- [A stall of `forward` that did not recur](stall-of-forward.md)
 - [Failed reads, slow reads, the retention clock and the gap table](log-reads-and-retention.md)
 - [Lost logs and missing predecessors](lost-logs.md)
 - [Telling a minority partition from a healthy network](majority-evidence.md)

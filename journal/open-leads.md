@@ -20,7 +20,6 @@ From reading, unless a run is named:
 From reading, unless a run is named:
 
 - The margin of `appoint` for samples of 128 relays has not run on processes.
-- One run of `forward --watch '*'` stalled for about 110 s and missed its tip, on the old build and the new one. It did not recur.
 
 ## From random schedules
 
