@@ -7,7 +7,6 @@ Independent tests left these suspicions. Most come from reading alone. Their con
 From reading, unless a run is named:
 
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
-- One run returned `listed` for a fresh tip under load, with four of eight nodes damaged.
 
 ## From the independent tests after fcd22ce9
 
