@@ -722,7 +722,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A minority whose TCP links were reset accepted tips for 4 to 7 s](tcp-reset-minority-accepts.md)
 - [Closing the terminal skipped the erasure](terminal-hangup-skips-erasure.md)
 - [After a restart, a stolen login link was reported as expired](third-use-reported-as-expired.md)
-- [After merges among three copies, a revoked desk kept a key](three-copies-keep-second-key.md)
+- [Open: after merges among three copies, a revoked desk can keep a key](three-copies-keep-second-key.md)
 - [Three forgers gave readers false gaps](three-forgers-cause-time-gaps.md)
 - [After all clocks stepped back at a restart, tips stayed pending for an hour](time-steps-back-before-rosters.md)
 - [A tip was accepted just as every log removed it](tip-accepted-as-logs-remove-it.md)

@@ -9,4 +9,7 @@
 **Why it stays.** A fork with the same revocation can have the same bytes, and its revocation must apply. To refuse both would leave a revoked desk in the network, whereas this one only needs `rotate`.
 The guide says that a desk whose warning is "too far ahead" needs no merge.
 
-**Test.** `TestMergeOfAnAncestorThatTheBackupLacksRevokesNoMember` is expected to fail.
+**Second form.** A disk image that the service cannot detect looks like a host that was cut off. If the network's roster has evicted its branches, `recover` takes that successor for a fork. It keeps the image's revocations,
+leaves desks with new keys `unconfirmed`, and strands a desk with a roster between the two. A real fork needs those steps, so the guide says to reset the stamp after each restoration of an image, which avoids all three.
+
+**Tests.** `TestMergeOfAnAncestorThatTheBackupLacksRevokesNoMember` and `TestRecoveryOfAnOldUndetectedImageRevokesNoMember` are expected to fail.

@@ -91,6 +91,13 @@ func (registry *registry) listContestedDesks(newest *roster.Roster) ([]*Desk, er
 		isUnspread := registry.FirstUnspreadIndex != 0 && desk.Index >= registry.FirstUnspreadIndex && !desk.IsRecovered
 		mayFollowGap := newest.Serial > desk.SerialBeforeEntry+roster.RestorationSerialGap-maxUnspreadRosterCount
 		isLaterThanRestoration := desk.RevisionBeforeEntry > registry.RestoredRevision
+		if newest.Contains(desk.Index) {
+			identity := newest.Member(desk.Index).Keys.Identity
+			claimant, findErr := registry.findClaimant(identity[:])
+			if err = errors.Join(err, findErr); claimant != nil && claimant.Name != desk.Name {
+				isContested[desk.Index] = true
+			}
+		}
 		switch index, isListed := newest.FindMember(desk.Entry.Keys.Identity); {
 		case isListed && index != desk.Index:
 			isContested[desk.Index], isContested[index] = true, true

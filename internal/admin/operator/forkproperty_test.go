@@ -15,6 +15,7 @@ import (
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 )
 
 var (
@@ -71,9 +72,15 @@ func TestForksUndoNoRevocation(t *testing.T) {
 	}
 }
 
-// With this seed, two copies assign one index with serials that are close together.
 func TestThreeCopiesUndoNoRevocation(t *testing.T) {
-	checkNoError(t, runForkModel(t, 79, 3))
+	t.Parallel()
+	for name, seed := range map[string]int{"close serials": 79, "key of a known desk": 107, "new key beyond the adopted roster": 723} {
+		t.Run(name, func(t *testing.T) { checkNoError(t, runForkModel(t, seed, 3)) })
+	}
+}
+
+func TestCopyOfACopyUndoesNoRevocation(t *testing.T) {
+	knownbug.ExpectFailure(t, "three-copies-keep-second-key", runForkModel(t, 877, 3))
 }
 
 // runForkModel returns the first undone revocation.
@@ -205,7 +212,7 @@ func (model *forkModel) mergeRoster(index int, other forkRoster) {
 	}
 	desks, err := current.ListDesks()
 	checkNoError(model.t, err)
-	for _, unnamed := range slices.DeleteFunc(desks, func(desk *Desk) bool { return !isPlaceholder(desk.Name) }) {
+	for _, unnamed := range slices.DeleteFunc(desks, func(desk *Desk) bool { return desk.Entry == nil || !isPlaceholder(desk.Name) }) {
 		key, isKnown := model.keyByIdentity[unnamed.Entry.Keys.Identity]
 		if _, err := current.Identify(unnamed.Index, key.name); isKnown && err != nil {
 			checkNoError(model.t, current.Revoke([]string{unnamed.Name})) // The desk has another index too.

@@ -328,7 +328,9 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 			desk.cancelInvitations()
 		}
 		switch {
-		case desk.Entry == nil || !newest.Contains(desk.Index):
+		case desk.Entry == nil:
+		case !newest.Contains(desk.Index):
+			registry.recordUnlistedReplacement(desk, own.Serial)
 		case recovery.IsAdopted:
 			err = registry.adoptDesk(desk, joined, newest, lacksRevocation, &recovery)
 		case desk.undoEntry(newest.Member(desk.Index)):

@@ -36,6 +36,14 @@ func (network *Network) recordReplacement(desk *Desk) {
 	}
 }
 
+// recordUnlistedReplacement precedes the adoption of a roster that lacks the desk's index. The
+// next roster is compared with that one, and so cannot show a change of key since lastSerial.
+func (network *Network) recordUnlistedReplacement(desk *Desk, lastSerial uint64) {
+	if count := len(desk.RetiredKeys); count > 0 && desk.SerialBeforeEntry == lastSerial {
+		network.PendingCancellations = append(network.PendingCancellations, desk.RetiredKeys[count-1][:])
+	}
+}
+
 // getCancellationSecret returns a value that identifies desk in all copies of the registry, and from which no member can guess its name.
 func (network *Network) getCancellationSecret(desk *Desk) []byte {
 	if desk.Entry != nil && isPlaceholder(desk.Name) {

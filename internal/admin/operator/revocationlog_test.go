@@ -656,3 +656,20 @@ func TestMergeOfAnAncestorThatTheBackupLacksRevokesNoMember(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "merge-of-unknown-ancestor-revokes-member", violation)
 }
+
+func TestRecoveryOfAnOldUndetectedImageRevokesNoMember(t *testing.T) {
+	f := newFixture(t)
+	checkNoError(t, f.Revoke([]string{"0"}))
+	f.publishRoster()
+	image := f.takeImage()
+	for range roster.MaxRevocationIDCount + 2 {
+		f.Operator = New(f.path)
+		f.joinAndCheckIn(f.rotate("0"))
+		f.publishRoster()
+	}
+	var violation error
+	if names := image.recoverFrom(f).RevokedNames; len(names) > 0 {
+		violation = fmt.Errorf("the recovery has revoked %q, which had returned", names)
+	}
+	knownbug.ExpectFailure(t, "merge-of-unknown-ancestor-revokes-member", violation)
+}
