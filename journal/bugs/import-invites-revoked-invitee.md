@@ -8,7 +8,8 @@
 |---|---|---|---|
 | Over 32 revocations follow the backup | The roster has evicted the earliest IDs, and only the merge of a fork allowed for that | The desks that have not joined become `unconfirmed`, and an import refuses until `readmit` | `TestImportAwaitsTheRevocationsThatTheRosterHasEvicted` |
 | The desk was also invited after the backup | `recover` compared the IDs only with the names that it had | An invitation compares each new name too | `TestImportInvitesNoDeskThatWasInvitedAndRevokedSinceTheBackup` |
+| The desk was revoked before the backup, invited again, and revoked again. An independent test found this | Its second ID was sought only while the roster had the first, and a repeated first ID counted as known | The first four IDs are sought, and a repeated one makes the desk `unconfirmed` | `TestImportInvitesNoDeskThatWasRevokedAgainSinceTheBackup` |
 
-**Cost.** One more command after a recovery with that many revocations.
+**Cost.** One more command after a recovery with that many revocations. By calculation, one new name in 30 million matches an ID by chance, and then needs `rotate`.
 
-**Limit.** [Both cases together](evicted-revocation-permits-invitation.md).
+**Limit.** [The first two cases together](evicted-revocation-permits-invitation.md).

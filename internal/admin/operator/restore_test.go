@@ -311,3 +311,24 @@ func TestImportInvitesNoneOfManyDesksThatWereInvitedAndRevokedSinceTheBackup(t *
 	}
 	knownbug.ExpectFailure(t, "evicted-revocation-permits-invitation", violation)
 }
+
+// The second revocation gets another ID if the roster still has the first, and otherwise the same.
+func TestImportInvitesNoDeskThatWasRevokedAgainSinceTheBackup(t *testing.T) {
+	for name, earlierCount := range map[string]int{"another ID": 0, "the same ID": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			list, names := listInvitees(roster.MaxRevocationIDCount + 4)
+			f.listInvitedNames(list)
+			checkNoError(t, f.Revoke(names[:roster.MaxRevocationIDCount]))
+			f.publishRoster()
+			f.rotate(names[0])
+			restored := f.restoreBackup()
+			checkNoError(t, f.Revoke(slices.Insert(slices.Clone(names[roster.MaxRevocationIDCount:]), earlierCount, names[0])))
+			f.publishRoster()
+			restored.recoverFrom(f)
+			if results, err := restored.InviteList(list, time.Hour, false); err == nil && results[0].Invitation != nil {
+				t.Error("the import has invited the revoked desk")
+			}
+		})
+	}
+}

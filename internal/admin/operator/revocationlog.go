@@ -271,6 +271,8 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 		isListed := desk.Entry != nil && other.IsActive(desk.Index) && other.Member(desk.Index).Keys.Identity == desk.Entry.Keys.Identity
 		isPending := other.Revocations.HasCancellation(forked, secret) && registry.isCancellationPending(secret)
 		isCancelled := other.Revocations.HasCancellation(unknown, secret) && !isPending
+		// If both copies have revoked the desk, the other may have done so after its return here.
+		mayBeCancelled := !isComplete || other.Revocations.HasCancellation(forked, secret) && !isPending
 		hasReturned := desk.IsContested && other.IsActive(desk.Index)
 		switch {
 		case isListed || desk.isDirectory():
@@ -282,13 +284,12 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 			recovery.UnconfirmedNames = slices.DeleteFunc(recovery.UnconfirmedNames, func(name string) bool { return name == desk.Name })
 			desk.IsRevoked, desk.WasRevoked, desk.IsUnconfirmed = true, true, false
 			desk.cancelInvitations()
-		case desk.isMember() && (!isComplete || other.Revocations.HasCancellation(forked, secret) && !isPending):
-			// If both copies have revoked the desk, the other may have done so after its return here.
+		case desk.isMember() && mayBeCancelled:
 			recovery.contestDesk(desk)
 		case desk.IsUnconfirmed && desk.Entry != nil && other.Contains(desk.Index) && (len(unknown) > 0 || !isComplete):
 			desk.IsContested = true
 			desk.cancelInvitations()
-		case !isComplete && (recovery.IsFork && desk.canBeAdmitted(time.Now()) || desk.GetState(time.Now()) == StateExpired):
+		case mayBeCancelled && (recovery.IsFork && desk.canBeAdmitted(time.Now()) || desk.GetState(time.Now()) == StateExpired):
 			recovery.suspendInvitee(desk)
 		default:
 			continue

@@ -20,6 +20,9 @@ const (
 	revocationLogHeaderSize = 12
 	revocationIDSize        = 4
 
+	// A desk's later ID can outlast its earlier ones. Each further candidate adds a chance of 2^-27 for a false match.
+	searchedCandidateCount = 4
+
 	kindRevocation, kindReplacement, kindCancellation = 0, 1, 2
 )
 
@@ -129,13 +132,13 @@ func (log RevocationLog) AddReplacement(identities []keys.IdentityPublic) Revoca
 // AddCancellation returns log with the revocation of a desk, whatever its keys. secret
 // identifies that desk in all copies of the operator's state.
 func (log RevocationLog) AddCancellation(secret []byte) RevocationLog {
-	ids := listCandidateIDs(append([]byte{kindCancellation}, secret...), log.IDs)
+	ids := listCandidateIDs(append([]byte{kindCancellation}, secret...), log.IDs, 1)
 	return log.appendID(ids[len(ids)-1])
 }
 
 // HasCancellation reports whether ids, which are from log, have one of AddCancellation for secret.
 func (log RevocationLog) HasCancellation(ids []RevocationID, secret []byte) bool {
-	return slices.ContainsFunc(listCandidateIDs(append([]byte{kindCancellation}, secret...), log.IDs), func(id RevocationID) bool { return slices.Contains(ids, id) })
+	return slices.ContainsFunc(listCandidateIDs(append([]byte{kindCancellation}, secret...), log.IDs, searchedCandidateCount), func(id RevocationID) bool { return slices.Contains(ids, id) })
 }
 
 func (log RevocationLog) addChange(kind byte, identities []keys.IdentityPublic) RevocationLog {
@@ -146,16 +149,16 @@ func (log RevocationLog) addChange(kind byte, identities []keys.IdentityPublic) 
 	for _, identity := range identities {
 		content = append(content, identity[:]...)
 	}
-	ids := listCandidateIDs(content, log.IDs)
+	ids := listCandidateIDs(content, log.IDs, 1)
 	return log.appendID(ids[len(ids)-1])
 }
 
-// listCandidateIDs returns the IDs of content up to the first that is not in used. A desk that has
+// listCandidateIDs returns the IDs of content up to the first that is not in used, and at least minCount. A desk that has
 // returned thus gets another ID for its next revocation.
-func listCandidateIDs(content []byte, used []RevocationID) (ids []RevocationID) {
+func listCandidateIDs(content []byte, used []RevocationID, minCount int) (ids []RevocationID) {
 	for digest := sha256.Sum256(content); ; digest = sha256.Sum256(digest[:]) {
 		id := RevocationID(binary.BigEndian.Uint32(digest[:]))
-		if ids = append(ids, id); !slices.Contains(used, id) {
+		if ids = append(ids, id); len(ids) >= minCount && !slices.Contains(used, id) {
 			return ids
 		}
 	}
