@@ -16,6 +16,9 @@ const (
 	// later. A split vote would cost another timeout, and with one of four down every vote is needed.
 	electionTimeout = 450 * time.Millisecond
 	electionStagger = 150 * time.Millisecond
+	// firstElectionTimeout replaces electionTimeout once in an epoch that continues a chain. It has no leader to wait for, and senders
+	// accept nothing from its arrival until follower.EffectDelay after its first checkpoint. The others only have to open their groups.
+	firstElectionTimeout = 50 * time.Millisecond
 	// maxBackoffCount bounds the doublings of a timeout, which let slow disks and hosts finish an election.
 	maxBackoffCount = 4
 	// quorumTimeout without a quorum's responses ends a leader's term.
@@ -69,7 +72,9 @@ func (g *group) observeLeader() {
 	if status.GetTerm() != timer.term {
 		timer.term, timer.leader = status.GetTerm(), noSigner
 		timer.failedCount++
-		g.resetElectionTimer()
+		if g.resetElectionTimer(); timer.term == initialTerm && g.epoch.Base.Height > 0 {
+			timer.campaignAt = timer.campaignAt.Add(firstElectionTimeout - electionTimeout)
+		}
 	}
 	leader := getSigner(status.Lead)
 	if leader == timer.leader {

@@ -7,7 +7,9 @@ import (
 
 	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/lab/memorylog"
 )
 
 func setShortHistory(parameters *roster.Parameters) { parameters.HistoryS = 20 }
@@ -112,4 +114,27 @@ func TestRebuiltIndexKeepsThePresentHourOpen(t *testing.T) {
 	c.crashHost(c.hosts[0])
 	c.signEpoch(c.head, chain.IndexFromFloor, c.hosts[1:])
 	c.awaitRecovery(c.hosts[1:], c.broadcastTips(1)...)
+}
+
+// A new epoch restarts the 2 s after which senders accept, from the Time of its first checkpoint.
+func TestNewEpochAwaitsNoElectionTimeout(t *testing.T) {
+	t.Parallel()
+	const maxDelay = 450 * time.Millisecond
+	for _, count := range []int{4, 6} {
+		for erasedIndex := range count {
+			c := newCluster(t, options{seed: uint64(erasedIndex), directoryCount: count})
+			c.awaitReplicated(3*time.Second, c.runLoad(time.Second)...)
+			erased := c.hosts[erasedIndex]
+			c.crashHost(erased)
+			erased.storage = memorylog.NewDirectoryStorage(newKey("erased"))
+			c.startHost(erased)
+			c.signEpoch(c.head, chain.IndexInherited, c.hosts)
+			c.runUntil(time.Second, "the epoch", func() bool { return erased.Inbox.Chain.Epoch() == c.epoch })
+			arrivedAt := clock.Network(c.now)
+			c.awaitProgress(3 * time.Second)
+			if delay := c.head.Time.Sub(arrivedAt); delay >= maxDelay {
+				t.Errorf("with directory %d of %d erased, the first Time is %v after the epoch; expected under %v", erasedIndex, count, delay, maxDelay)
+			}
+		}
+	}
 }

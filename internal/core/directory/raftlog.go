@@ -18,6 +18,8 @@ const (
 	maxLogSize = 256 << 20
 	// entryOverhead is added to the size of each entry.
 	entryOverhead = 256
+	// initialTerm is the raft term of a new group, in which nobody leads.
+	initialTerm = 1
 )
 
 // groupRecord names the epoch to which the stored raft state belongs.
@@ -57,7 +59,7 @@ func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLo
 		if epoch.IndexSource == chain.IndexFromFloor {
 			index.writeChunk(indexChunk{}, chain.Range{First: epoch.Base.Floor, End: epoch.Base.Floor})
 		}
-		snapshotValue, hardStateValue = codec.Append(nil, []uint64{1, 1}), codec.Append(nil, []uint64{1, raft.None, 1})
+		snapshotValue, hardStateValue = codec.Append(nil, []uint64{1, initialTerm}), codec.Append(nil, []uint64{initialTerm, raft.None, 1})
 		batch := []Change{{[]byte{prefixGroup}, codec.Append(nil, expected)}, {[]byte{prefixSnapshot}, snapshotValue}, {[]byte{prefixHardState}, hardStateValue}}
 		for _, entry := range entries {
 			batch = append(batch, Change{Key: getNumberKey(prefixEntry, entry.GetIndex())})
