@@ -11,7 +11,13 @@ With 17 of 34 relays ahead and 10 behind, neither group could prove its time or 
 **Fix.** A running node uses the rule of a starting one. That gives the directories no new power, because they could always claim a time beyond the activation.
 With the simulator's seeds 1 to 200, 11 runs failed before and none after.
 
-**Limit.** Nothing else merges two groups that are over a minute apart while neither has about 60% of the relays. Following the larger one was not built: beyond the fault bound, it would adopt the liars' time and expire tips.
+**Limit.** Nothing else merges two groups that are over a minute apart while neither has about 60% of the relays.
 `TestSmallerGroupJoinsHalfOfTheRelays` is expected to fail.
+
+Following the larger group at any distance was built, and passes that test. But with 3 of 7 relays a week ahead and one down, 83 of 300 members were then over an hour off within a minute, and a wrong date expires tips.
+`TestLargeMinorityOfWrongClocksCausesNoStep` and `TestAbsentMembersAddNoWeightToWrongClocks` fail with it, so the estimate follows that group [only within a minute](spread-clocks-delay-cold-start.md).
+
+No rule merges every split. Let two groups have a third of the relays each, while the last third is silent. To either group, that looks like a run in which the other group lies and the silent ones are honest but late.
+A rule that moves one group in the first run would let liars within the fault bound choose the time in the second.
 
 **Test.** The schedule `clocks-stay-unsynchronized`. It has seed 188, because the original seed, which passes too, refuses every tip before the restart.

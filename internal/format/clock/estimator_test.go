@@ -218,6 +218,24 @@ func TestSmallerGroupJoinsALargerOneThatCannotCauseAStep(t *testing.T) {
 	}
 }
 
+// 30% of the probes get no answer and 30% of the answers have this member's time, so that there is no step.
+func TestUnsynchronizedMemberJoinsTheLargestGroupQuickly(t *testing.T) {
+	for _, difference := range []time.Duration{8 * time.Second, -50 * time.Second} {
+		for seed := range uint64(20) {
+			s := newSampler(seed, difference)
+			s.absentShare = 0.3
+			for batchCount := 0; s.getError() > 2*time.Second; batchCount++ {
+				if s.addBatches(1, 0.3, difference); batchCount == 30+int(difference.Abs().Seconds()) {
+					t.Fatalf("seed %d: %v of %v remain after %d batches", seed, s.getError(), difference, batchCount)
+				}
+			}
+			if s.IsConfirmed() {
+				t.Errorf("seed %d: the estimate is confirmed right after it has moved by %v", seed, difference)
+			}
+		}
+	}
+}
+
 func TestShortStepIsFollowedOnlyIfMostWallClocksHaveIt(t *testing.T) {
 	const step = 20 * time.Second
 	for steppedCount, expected := range map[int]time.Duration{32: 0, 48: step} {
