@@ -10,15 +10,19 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
@@ -27,7 +31,10 @@ import (
 
 const databaseName = "directory.db"
 
-var errDatabaseTimeout = fmt.Errorf("the disk has not completed an access to %s for %v", databaseName, commitTimeout)
+var (
+	errDatabaseTimeout  = fmt.Errorf("the disk has not completed an access to %s for %v", databaseName, commitTimeout)
+	errDatabaseTooLarge = errors.New("the file has outgrown this program's address space; it is not damaged, so keep it, and run the node on a 64-bit system or appoint another directory")
+)
 
 var (
 	// identityBucket has the seed of the signing key under seedKey, and dataBucket what the core writes.
@@ -141,7 +148,8 @@ func (timer *operationTimer) isOverdue() bool {
 type directoryDatabase struct {
 	logger *slog.Logger
 	// open sets these before key.
-	file *bbolt.DB
+	file    *bbolt.DB
+	maxSize int
 	// pages is the descriptor of file.
 	pages       io.ReaderAt
 	writeSignal signal
@@ -165,6 +173,7 @@ func (database *directoryDatabase) open(path string) error {
 		return err
 	}
 	var seed []byte
+	database.maxSize = getMaxDatabaseSize(strconv.IntSize, info.Size())
 	err = catchDamage(func() error {
 		if info.Size() == 0 {
 			return describeDamage(errors.New("the file is empty"))
@@ -179,7 +188,9 @@ func (database *directoryDatabase) open(path string) error {
 			err = errors.Join(fmt.Errorf("%w: no signing key", ErrCorrupt), err, database.file.Close())
 		}
 	}
-	if err != nil {
+	if err != nil && (info.Size() > math.MaxInt || errors.Is(err, syscall.ENOMEM)) {
+		return fmt.Errorf("%s: %w (%w)", path, errDatabaseTooLarge, err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w; if it is damaged, delete it and have the operator appoint the directories again", path, err)
 	}
 	database.writeSignal, database.stopped = make(signal, 1), make(chan struct{})
@@ -191,10 +202,22 @@ func (database *directoryDatabase) open(path string) error {
 	return nil
 }
 
+// getMaxDatabaseSize returns 0 for no limit. Beyond 1 GiB, bbolt maps 2 GiB, for which a 32-bit kernel has no room. All reads
+// would then fail, and the node could not start again. A larger file has been mapped before, and may grow until its size would overflow.
+func getMaxDatabaseSize(wordBitCount int, fileSize int64) int {
+	switch {
+	case wordBitCount > 32:
+		return 0
+	case fileSize > 1<<30:
+		return math.MaxInt32 - 32<<20
+	}
+	return 1 << 30
+}
+
 func (database *directoryDatabase) openFile(path string, isReadOnly bool) (err error) {
 	database.file, err = bbolt.Open(path, fileMode, &bbolt.Options{
 		// FreelistMapType would fragment the file, and sort all free pages at each commit (journal/node-cost.md).
-		Timeout: retryInterval, FreelistType: bbolt.FreelistArrayType, ReadOnly: isReadOnly,
+		Timeout: retryInterval, FreelistType: bbolt.FreelistArrayType, ReadOnly: isReadOnly, MaxSize: database.maxSize,
 		OpenFile: func(name string, flag int, mode os.FileMode) (*os.File, error) {
 			opened, err := os.OpenFile(name, flag, mode)
 			database.pages = opened
@@ -288,6 +311,9 @@ func (database *directoryDatabase) commit() error {
 			return database.applyChanges(transaction, slices.Concat(batches...))
 		})
 	})
+	if errors.Is(err, bolterrors.ErrMaxSizeReached) {
+		err = errDatabaseTooLarge
+	}
 	if err != nil {
 		if err = fmt.Errorf("write %s: %w", databaseName, err); !wasFailing {
 			database.logger.Error("storage failed; retrying", "error", err)

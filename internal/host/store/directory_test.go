@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -64,4 +65,38 @@ func TestDirectoryDatabaseKeepsItsKeyAndItsBatchesInOrder(t *testing.T) {
 	requireNoError(t, os.Truncate(path, 0))
 	_, err = Open(dataDirectory, Options{Network: testNetwork})
 	requireError(t, err, ErrCorrupt)
+}
+
+func TestDirectoryDatabaseAtItsSizeLimitKeepsItsData(t *testing.T) {
+	requireEqual(t, "limit of a 64-bit program", getMaxDatabaseSize(64, 3<<30), 0)
+	requireEqual(t, "limit of a 32-bit program", getMaxDatabaseSize(32, 1<<30), 1<<30)
+	requireEqual(t, "growth of a file that was mapped beyond that", getMaxDatabaseSize(32, 1<<30+1) > 2000<<20, true)
+
+	dataDirectory := t.TempDir()
+	store := openStore(t, dataDirectory, Options{})
+	storage := store.Directory()
+	_, err := store.CreateDirectoryKey()
+	requireNoError(t, err)
+	requireEqual(t, "limit of the open file", store.database.file.MaxSize, getMaxDatabaseSize(strconv.IntSize, 0))
+	store.database.file.MaxSize = 1 << 20
+	storage.Write([]directory.Change{{Key: []byte("a"), Value: []byte("synced")}})
+	for storage.CountSynced() < 1 {
+		time.Sleep(time.Millisecond)
+	}
+	storage.Write([]directory.Change{{Key: []byte("b"), Value: make([]byte, 2<<20)}})
+	for err = nil; err == nil || errors.Is(err, errDatabaseTimeout); err = store.DirectoryErr() {
+		time.Sleep(time.Millisecond)
+	}
+	requireEqual(t, "clear error", errors.Is(err, errDatabaseTooLarge), true)
+	requireEqual(t, "synced batch count", storage.CountSynced(), 1)
+	checkValue := func() {
+		value, err := awaitDatabaseRead(func() ([]byte, error) { return store.Directory().Get([]byte("a")) })
+		requireNoError(t, err)
+		requireEqual(t, "value", string(value), "synced")
+	}
+	checkValue()
+	requireEqual(t, "error of Close", errors.Is(store.Close(), errDatabaseTooLarge), true)
+	store = openStore(t, dataDirectory, Options{})
+	checkValue()
+	requireNoError(t, store.Close())
 }
