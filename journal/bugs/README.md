@@ -21,7 +21,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`appoint` failed on a busy machine after one missed call](appoint-fails-on-one-missed-call.md)
 - [`appoint` just after a restart of all relays voided the whole history](appointment-after-a-restart-voids-history.md)
 - [During a pending roster, `appoint` did not say until when the service must run](appointment-omits-grant-time.md)
-- [Open: an appointment can pause acceptance for just over 3 s](appointment-pauses-acceptance.md)
+- [An appointment could pause acceptance for just over 3 s](appointment-pauses-acceptance.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
 - [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
 - [Open: a backlog on thin, lossy uplinks takes over 30 s to be accepted](backlog-on-lossy-uplinks.md)
@@ -300,7 +300,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The empty form gave a sent tip back](inbox-undo-restores-sent-tip.md)
 - [Six visible inbox windows hung sending](inbox-windows-exhaust-connections.md)
 - [`catching_up` was false while the log was incomplete](incomplete-log-reported-as-complete.md)
-- [Open: The directories' index grows forever](index-grows-forever.md)
+- [Partly open: the directories' index grows forever](index-grows-forever.md)
 - [The search index could lose one tip of a channel](index-loses-highest-posting.md)
 - [An interrupted transfer of the index started again](index-transfer-restarts.md)
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)
@@ -687,7 +687,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Liars near the fault bound gave new relays a needless gap](spaced-liars-outvote-new-relays.md)
 - [Late bitmaps made the queued tips of a channel fail](split-bitmaps-fail-queued-tips.md)
 - [Split rounds kept revealing a channel's sender after its budget was spent](split-rounds-expose-queued-tips.md)
-- [Open: clocks that differ by seconds can delay a cold start](spread-clocks-delay-cold-start.md)
+- [Clocks that differed by seconds delayed or prevented a cold start](spread-clocks-delay-cold-start.md)
 - [A dead directory's last bitmap stopped senders for a day](stale-bitmap-stops-senders.md)
 - [In a quiet network, a crash could end channels without a cause](stale-checkpoint-ends-channel.md)
 - [A late verdict declined offers that honest neighbors had made since](stale-decline-loses-tip.md)

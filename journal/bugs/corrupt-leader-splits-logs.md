@@ -10,6 +10,8 @@ The random schedule 93000588 shows it among six directories. Two had one log and
 
 **Why no rule for recovery can exist within this protocol.** The third directory sees two signatures of another checkpoint. It cannot tell this run from one in which one of those two is corrupt,
 and has given its own checkpoint a quorum together with an honest leader that is now slow. It would fork the chain in that run if it signed again, so it must not in either. The two honest signatures are no quorum.
+Those two must not sign again either, because the silent leader can complete their quorum at any time. Six directories split the same way, into three and two.
+A fix must therefore act before the first signature, with a round of votes between the followers, which the wire protocol lacks.
 
 **Options.** None is built.
 
