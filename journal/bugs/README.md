@@ -137,6 +137,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip that awaited a stalled disk left as the stall ended](disk-stall-defers-nothing.md)
 - [A desk on a satellite link never sent a tip](distant-desk-never-sends.md)
 - [One slow relay made `appoint` skip the handover](distant-relay-defeats-handover.md)
+- [After the only directory was rolled back, every `appoint` failed](diverged-index-blocks-appoint.md)
 - [The documented way to mark a restored snapshot did nothing](documented-stamp-reset-is-ignored.md)
 - [A gap took its append time from a doubtful network time](doubtful-time-dates-gap.md)
 - [An interrupted `join` of the second release could not be repeated after the upgrade](draft-lost-in-upgrade.md)
@@ -364,6 +365,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A restart could change the order under an open search](lost-history-reorders-search.md)
 - [Relays that only lost their neighbors caused a needless gap](lost-links-cause-a-gap.md)
 - [Relays that had lost their logs never became ready](lost-logs-block-the-gap-vote.md)
+- [Open: nothing records the tips of an epoch that no disk has](lost-record-of-epoch-hides-loss.md)
 - [A tip whose two repeats were lost stayed pending for good](lost-repeats-strand-tip.md)
 - [Lost reports counted as failed hops](lost-reports-lower-hop-success.md)
 - [After a lost response, the next correction could repeat a revision](lost-response-repeats-revision.md)

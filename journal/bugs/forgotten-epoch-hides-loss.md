@@ -13,4 +13,4 @@ The service warns `epoch_unknown` once the earlier epoch has outlasted the recor
 
 **Cost.** An interrupted `appoint` that had decided on a gap gives one at its repetition too.
 
-**Limit.** The gap comes only with that `appoint`, because an epoch needs the offline key. Nothing records the loss if the operator's state is lost too, and its backup precedes the epoch.
+**Limit.** The gap comes only with that `appoint`, because an epoch needs the offline key. [Nothing records the loss](lost-record-of-epoch-hides-loss.md) if the operator's state is lost too, and its backup precedes the epoch.

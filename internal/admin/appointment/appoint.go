@@ -385,7 +385,7 @@ func (survey *Survey) findHeldEnd(base chain.Header) chain.Position {
 }
 
 // hasIndex asks the directories from base's epoch on. Their earlier answers can be older than base.
-// With needsMajority, a holder that is cut off from most relays does not count.
+// With needsMajority, a holder does not count if it is cut off from most relays, or fetches the index itself.
 func (survey *Survey) hasIndex(ctx context.Context, base chain.Header, needsMajority bool) bool {
 	for _, term := range slices.Backward(survey.Epoch.ListTermsFrom(base.Epoch)) {
 		var members []roster.Index
@@ -401,7 +401,7 @@ func (survey *Survey) hasIndex(ctx context.Context, base chain.Header, needsMajo
 		later.callRelays(ctx, members, Request{})
 		if slices.ContainsFunc(term.Directories, func(directory chain.Directory) bool {
 			report := later.reports[directory.Member]
-			return report.coversIndex(directory, base) && (!needsMajority || !report.IsCutOff)
+			return report.coversIndex(directory, base) && (!needsMajority || !report.IsCutOff && !report.isFetchingIndex(directory, survey.Epoch))
 		}) {
 			return true
 		}

@@ -1,6 +1,7 @@
 package appointment
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -74,4 +75,10 @@ func (appointment Appointment) listPossibleIndexHolders(survey *Survey) (holders
 // coversIndex reports whether the report is that of directory, and shows the index of base.
 func (report Report) coversIndex(directory chain.Directory, base chain.Header) bool {
 	return report.Key == directory.Key && report.Index.First == base.IndexStart && report.Index.End >= base.Listed.End
+}
+
+// isFetchingIndex reports whether directory belongs to epoch and finds no matching index on its disk, whatever positions that has.
+func (report Report) isFetchingIndex(directory chain.Directory, epoch *chain.Epoch) bool {
+	return slices.Contains(epoch.GetTerm().Directories, directory) && bytes.Equal(report.Epoch, epoch.Bytes()) &&
+		!report.IsSigning && !report.IsIndexUndecided && report.Failure == ""
 }

@@ -1,6 +1,7 @@
 package appointment
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 )
 
 // Member 1 is the directory of the recorded epoch, which no relay has. Member 0 continues the epoch before.
@@ -77,4 +79,28 @@ func TestOnlyLateCheckpointsOutlastARecordedEpoch(t *testing.T) {
 			t.Errorf("%s: HasOutlasted is %t; expected %t", name, actual, test.expected)
 		}
 	}
+}
+
+// The directory of the later epoch has signed checkpoints, and is erased with all relays that knew it and with the record.
+func TestEpochThatNoDiskHasGivesAGap(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.setChains(3, "aaa")
+	network.mutex.Lock()
+	earlier := network.relays[0]
+	network.mutex.Unlock()
+	_, err := network.publishEpoch(1)
+	checkNoError(t, err)
+	network.mutex.Lock()
+	for member := range network.relays {
+		network.relays[member] = fakeRelay{epoch: earlier.epoch, report: Report{FollowedSince: clock.Network(time.Now().UnixNano())}}
+	}
+	network.relays[0] = earlier
+	network.mutex.Unlock()
+	checkNoError(t, network.record.write(earlier.epoch))
+	epoch, err := network.publishEpoch(0)
+	var violation error
+	if checkNoError(t, err); epoch.Gap.Until == 0 {
+		violation = errors.New("the epoch has no gap")
+	}
+	knownbug.ExpectFailure(t, "lost-record-of-epoch-hides-loss", violation)
 }

@@ -149,3 +149,32 @@ func TestAppointmentOutlastsACallThatBusyRelaysMiss(t *testing.T) {
 		})
 	}
 }
+
+// A rolled-back directory can have other records at the positions of the base.
+func TestNewDirectoryThatFetchesTheIndexIsNoHolder(t *testing.T) {
+	for name, test := range map[string]struct {
+		report   Report
+		expected bool
+	}{
+		"it fetches":        {Report{}, true},
+		"it signs":          {Report{IsSigning: true}, false},
+		"it reads its disk": {Report{IsIndexUndecided: true}, false},
+		"it has failed":     {Report{Failure: "the disk is full"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startFakeNetwork(t)
+			network.setChains(5, "aaa")
+			network.mutex.Lock()
+			relay := &network.relays[0]
+			epoch := network.signEpoch(relay.epoch, relay.checkpoints[2].Header)
+			test.report.Key, test.report.Index = relay.report.Key, relay.report.Index
+			relay.epoch, relay.checkpoints, relay.report = epoch, nil, test.report
+			network.mutex.Unlock()
+			survey := Caller{Roster: network.Roster, Signer: NewOfflineSigner(network.Operator)}.SurveyEpoch(t.Context(), epoch)
+			survey.repeatTimedOutCalls(t.Context(), ListMembers(epoch), Request{}, func() bool { return len(survey.reports) > 0 })
+			if actual := survey.isIndexUnreachable(t.Context(), epoch); actual != test.expected {
+				t.Errorf("isIndexUnreachable is %t; expected %t", actual, test.expected)
+			}
+		})
+	}
+}
