@@ -12,7 +12,7 @@
 **Cause of that.** Beyond 1 GiB, bbolt unmaps the file and then asks for 2 GiB. Deleting the only directory's file would have [ended the channels below the floor](rebuilt-index-lists-again.md).
 
 **Fix.** A 32-bit program gives bbolt a limit of 1 GiB, at which a write fails like one on a full disk. The directory signs nothing that it has not synced, and can still serve its index.
-A file that cannot be mapped gets the same error at the start. Test: `TestDirectoryDatabaseAtItsSizeLimitKeepsItsData`.
+A file that cannot be mapped gets the same error at the start. Tests: `TestDirectoryDatabaseAtItsSizeLimitKeepsItsData` and `TestDirectoryThatCannotWriteStillServesItsIndex`.
 
 **Cost.** A 32-bit program under a 64-bit kernel stops at 1 GiB instead of 2. A file that is already larger may still grow to 2 GiB.
 

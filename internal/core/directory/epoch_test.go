@@ -138,3 +138,14 @@ func TestNewEpochAwaitsNoElectionTimeout(t *testing.T) {
 		}
 	}
 }
+
+// A 32-bit directory cannot write once its database has reached the size limit.
+func TestDirectoryThatCannotWriteStillServesItsIndex(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, options{directoryCount: 1, hostCount: 5})
+	c.awaitReplicated(3*time.Second, c.runLoad(time.Second)...)
+	c.hosts[0].syncDelay = time.Hour
+	pending := c.runLoad(3 * time.Second)
+	c.signEpoch(c.head, chain.IndexInherited, c.hosts[1:])
+	c.awaitRecovery(c.hosts[1:], pending...)
+}
