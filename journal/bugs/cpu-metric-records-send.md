@@ -7,7 +7,7 @@
 **Cause.** A client's requests cost the node CPU time, and `send` polls its receipt five times a second. [An earlier fix](outbox-writes-name-sender.md) had removed only the cost of the outbox's writes.
 The test of the metrics skipped those of the process.
 
-**Fix.** The node exports neither its CPU time nor its resident memory, which requests change too.
+**Fix.** The node exports neither its CPU time nor its resident memory, which requests change too. In one further run of that test, the best remaining metric named 3 of 16 senders.
 
 **Rejected.** Waiting in one request. In the same test, that still named 5 of 16 senders, against 2 by chance, and other clients poll as they like.
 

@@ -9,4 +9,4 @@ the tip, and otherwise sends only at a second request. A lookup that fails block
 
 **Test.** `TestInboxChecksTheSecretBeforeARetraction`.
 
-**Cost.** Up to 5 s before a correction or retraction while the node scans its log, and a second click at a desk that lacks the tip.
+**Cost.** Up to 5 s before a retraction while the node scans its log, and a second click at a desk that lacks the tip.

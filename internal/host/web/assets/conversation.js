@@ -10,7 +10,8 @@ import { OUTCOME_LIFETIME_MS, Submission, cancelUnsentTip } from './submission.j
 import { MAX_FRAMED_SIZE, SECRET_PREFIX, createTextNodes, decodePayload, describeInvisibleCharacters, describeSize, encodeText, findDisclosure } from './text.js';
 
 const MAX_REPLY_SIZE = 3072;
-const TIP_CHECK_TIMEOUT_MS = 2500;
+// The node's scan at a start delays a correction in any case, but must not delay a retraction.
+const tipCheckTimeoutMsByKind = { correction: 60_000, retraction: 2500 };
 
 const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(getElement);
 
@@ -148,7 +149,7 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
       if (isInDialog()) clearField(id);
       return false;
     }
-    if (mustCheckSecret && !cancelledID && !hasSuccessors && !await checkSecret(secret, wasUnanswered)) {
+    if (mustCheckSecret && !cancelledID && !hasSuccessors && !await checkSecret(secret, query.kind, wasUnanswered)) {
       setState('refused', 'Not sent. This computer has no tip with this secret. The tip may be cancelled, or the secret may be mistyped or that of a question. If the tip has been published, send again.');
       return false;
     }
@@ -215,8 +216,8 @@ function readSecret() {
 }
 
 // Resolves to undefined if the lookup fails.
-async function isTipUnknown(secret) {
-  const options = { timeoutMs: TIP_CHECK_TIMEOUT_MS };
+async function isTipUnknown(secret, kind) {
+  const options = { timeoutMs: tipCheckTimeoutMsByKind[kind] };
   return fetchJSON('GET', '/v1/status', options)
     .then((status) => fetchJSON('GET', '/v1/replies', { ...options, query: { after: status.end_cursor }, headers: { 'Treecast-Secret': secret } }))
     .then((page) => Boolean(page.is_tip_unknown), () => undefined);
@@ -224,10 +225,10 @@ async function isTipUnknown(secret) {
 
 // Resolves to false, once for each typed secret, if that may be mistyped or its tip cancelled.
 // A failed lookup delays no retraction, unless mayBeCancelled.
-async function checkSecret(secret, mayBeCancelled) {
+async function checkSecret(secret, kind, mayBeCancelled) {
   const field = getElement('secret');
   if (field.dataset.isWarned) return true;
-  if (!(await isTipUnknown(secret) ?? mayBeCancelled)) return true;
+  if (!(await isTipUnknown(secret, kind) ?? mayBeCancelled)) return true;
   if (parseSecret(field.value).secret === secret) field.dataset.isWarned = 'true';
   return false;
 }
