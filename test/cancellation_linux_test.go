@@ -177,7 +177,7 @@ func TestInboxRetractionCancelsAnUnsentTip(t *testing.T) {
 func TestInboxRetractsACancelledTipThatMayHaveACopy(t *testing.T) {
 	f, secret := startSendingTest(t), client.NewSecret()
 	f.activateControl("#use-secret")
-	f.fillField("#secret", string(secret)+" tip_copies possible")
+	f.fillField("#secret", string(secret)+" tip_attempt started")
 	f.activateControl("#retract")
 	fillQueue(f.testCtx, t, f.desk)
 	_, err := f.desk.Client.StoreSubmission(f.testCtx, client.Submission{Payload: []byte(conversationTip), Secret: secret})

@@ -134,7 +134,7 @@ func TestInboxGivesTheCorrectionOfAnotherPageANewRevision(t *testing.T) {
 
 func TestInboxReportsTheOutcomeOfAClosedDialog(t *testing.T) {
 	f := startSendingTest(t)
-	for response, expected := range map[string]string{`{"error":"tip_retracted"}`: "Not sent. The tip is retracted already.my reason", `{"id":"a","state":"accepted"}`: "Accepted"} {
+	for response, expected := range map[string]string{`{"error":"tip_retracted"}`: "Not sent. The tip is retracted already, or cancelled.my reason", `{"id":"a","state":"accepted"}`: "Accepted"} {
 		release := make(chan struct{})
 		f.proxy.setInterceptor("POST /v1/broadcasts", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			select {

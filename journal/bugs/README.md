@@ -562,7 +562,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a restart, a renewed tip that was delivered in a gap stayed pending](restart-forgets-gap-of-renewed-tip.md)
 - [A revoked desk with a cancelled pending key answers 429 after a restart](restart-forgets-refused-pending-key.md)
 - [Just after a start, an open channel was listed as exhausted](restart-lists-channel-as-exhausted.md)
-- [After a restart, a retraction's reason was published although its tip was cancelled](restart-publishes-reason-of-cancelled-tip.md)
+- [After a restart, a command can publish an amendment of a cancelled tip](restart-publishes-reason-of-cancelled-tip.md)
 - [After a restart, an older correction could win](restart-repeats-revision.md)
 - [A restart of the service cleared the fault alarm for minutes](restart-resets-fault-ratio.md)
 - [A revoked login was valid again after a restart](restart-revives-login.md)

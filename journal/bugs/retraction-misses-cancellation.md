@@ -16,13 +16,15 @@ and retract only after `not_found` or `not_cancellable`. The node remembers canc
 It also took the revision of a cancelled retraction for that of a correction, and then published the reason. The file now records only the revisions of corrections, and the command warns if [later tips of a channel prevent the cancellation](successor-prevents-cancellation.md).
 
 **Left open by those fixes.** The file knew of a copy at another desk only by its ID. An independent test repeated a `send` with an unknown outcome at a second desk, and retracted there.
-That cancelled only the repeat, and the first desk published its copy without a status. A repeat now marks the file before it submits, unless all earlier attempts were refused or had its key and token.
-The inbox reads that mark too. After a `send` that was killed, or one of the previous release without a receipt, even a repeat at the same desk is marked, which costs a needless retraction.
+That cancelled only the repeat, and the first desk published its copy without a status. The file now counts the attempts that may have stored a copy, and the inbox reads that count too.
+A repeat first asks its desk for the earlier attempt, and otherwise adds itself before it submits. A refusal takes it out again. An attempt that had an unknown outcome but stored nothing costs a needless retraction.
+The first version knew a desk by a digest of its token, and never removed its mark. A second test showed a missed copy at desks with one token, and a needless retraction after a refusal.
+That test also found that a repeat of `send` published a cancelled tip whose file had no ID. It is now refused (`TestRepeatOfSendPublishesNoCancelledTip`).
 The tests are `TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy` and `TestInboxRetractsACancelledTipThatMayHaveACopy`.
 
 **Rejected.** Cancelling within the submission of a retraction: released programs expect the receipt of a broadcast.
 
 **Cost.** One more request for each retraction. If the file records a correction that the desk does not know, or another tip with the secret, the tip is cancelled and the retraction is still sent, because another desk may have published those.
-So is the retraction of a cancelled tip whose receipt is gone.
+So is that of [a tip that was cancelled before a restart](restart-publishes-reason-of-cancelled-tip.md).
 
 **Test.** `TestRetractCancelsAnUnsentTip`, `TestInboxRetractionCancelsAnUnsentTip`, `TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret`, `TestCancellationOfATipThatIsBeingStoredIsBusy`, `TestRetractWaitsForItsNodeUntilItsTimeout`, `TestRetractionIsNotRecordedAsACorrection`.

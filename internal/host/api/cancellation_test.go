@@ -39,4 +39,8 @@ func TestCancellationOfATipThatIsBeingStoredIsBusy(t *testing.T) {
 	checkStatusCode("during its write", http.StatusTooManyRequests)
 	backend.receipt.State = outbox.StatePending
 	checkStatusCode("after its write", http.StatusOK)
+
+	backend.log.HandleReceipt(outbox.Receipt{ID: message.ID{1}, State: outbox.StateCancelled})
+	backend.receipt, backend.err = outbox.Receipt{}, outbox.ErrNotCancellable
+	checkStatusCode("after the erasure of its receipt", http.StatusOK)
 }

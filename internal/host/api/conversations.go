@@ -129,6 +129,10 @@ func (handler *handler) serveTipCancellation(writer http.ResponseWriter, request
 	if err != nil {
 		return err
 	}
+	if receipt, isCancelled := handler.backend.GetConversationLog().FindCancelledTip(request.Context(), *secret); isCancelled {
+		writeJSON(writer, http.StatusOK, convertReceipt(receipt))
+		return nil
+	}
 	// The outbox cancels only a stored tip, and its refusal would make the client publish this one.
 	if receipt, _, _ := handler.backend.Backend.GetReceipt(request.Context(), id); id == (message.ID{}) || receipt.ID == id && receipt.State == outbox.StateStoring {
 		return &outbox.BusyError{Reason: "this node is still storing the tip", RetryAfter: time.Second}

@@ -38,10 +38,7 @@ func (command *BroadcastFlags) broadcastAsAuthor(file secretFile, text *string, 
 	}
 	submission.LinkedCount, submission.LastRevision = file.selectCounts(string(*cmp.Or(command.IdempotencyKey, new(singleValue))), settings.APIToken)
 	submission.IsLookup = file.isRetracted && submission.Kind != client.KindAnswer // The command may be a repeat.
-	if err = command.broadcastSubmission(submission, text, file); submission.IsLookup && client.GetErrorCode(err) == client.CodeOutcomeUnknown {
-		return &client.Error{Code: client.CodeTipRetracted, Message: file.path + " records that the tip is retracted or cancelled"}
-	}
-	return err
+	return command.broadcastSubmission(submission, text, file)
 }
 
 type replyCommand struct {

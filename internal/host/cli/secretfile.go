@@ -56,9 +56,8 @@ type secretFile struct {
 	isCancelled bool
 	// isNew: this process has created the file.
 	isNew bool
-	// attemptDigest identifies the key and token of a "send". isOnlyAttempt: no earlier one can have stored the tip.
-	attemptDigest string
-	isOnlyAttempt bool
+	// isAttemptCounted: this process has appended attemptStartedLabel.
+	isAttemptCounted bool
 }
 
 func parseSecretFile(content []byte) (file secretFile, err error) {
@@ -160,17 +159,13 @@ func writeLines(output *os.File, lines string) error {
 	return errors.Join(err, output.Sync(), output.Close())
 }
 
-func computeKeyDigest(key, token string) string {
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%q %q", key, token)))
-}
-
 // selectCounts returns the counts to send with an answer or an amendment. A repeat takes the numbers that the file has reserved
 // for its first attempt, unless a later broadcast has passed them. key may be empty, and is the same broadcast only with the same token.
 func (file *secretFile) selectCounts(key, token string) (linkedCount, lastRevision int) {
 	if key == "" {
 		return file.linkedCount, file.lastRevision
 	}
-	file.keyLine = unansweredLabel + " " + computeKeyDigest(key, token) + "\n"
+	file.keyLine = fmt.Sprintf("%s %.8x\n", unansweredLabel, sha256.Sum256(fmt.Appendf(nil, "%q %q", key, token)))
 	if index := strings.LastIndex(file.content, strings.TrimSpace(file.keyLine)); index >= 0 {
 		earlier, err := parseSecretFile([]byte(file.content[:index]))
 		if file.isRepeatCounted = err == nil && file.linkedCount <= earlier.linkedCount+1 && file.lastRevision <= earlier.lastRevision+1; file.isRepeatCounted {
@@ -185,7 +180,7 @@ func (file secretFile) recordOutcome(submission client.Submission, receipt clien
 	if file.path == "" {
 		return
 	}
-	defer file.finishTipAttempt(submissionErr)
+	defer file.finishTipAttempt(submission, submissionErr)
 	if submissionErr != nil && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
 		if content, _ := os.ReadFile(file.path); file.isRemovable && string(content) == file.content { // Another command may have appended its receipt.
 			_ = os.Remove(file.path) // The next command reports a file that remains.

@@ -214,51 +214,95 @@ func TestRetractionIsNotRecordedAsACorrection(t *testing.T) {
 	}
 }
 
+// mockDesk is a node that has the api_token of all others, and cancels any tip.
+type mockDesk struct {
+	address string
+	// outcome is "stored", "lost" for a stored tip without an answer, or an error code.
+	outcome         atomic.Value
+	hasTip          atomic.Bool
+	retractionCount atomic.Int32
+}
+
+func startMockDesk(t *testing.T) *mockDesk {
+	desk, receipt := &mockDesk{}, `{"id":"`+strings.Repeat("a", 64)+`","state":"%s","linked_count":1}`
+	t.Setenv(tokenVariable, "0123456789abcdef")
+	desk.address = apitest.StartServer(t, "0123456789abcdef", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		outcome, query := desk.outcome.Load(), request.URL.Query()
+		switch {
+		case request.URL.Path == "/v1/status":
+			_, _ = io.WriteString(writer, `{"member_count":5}`)
+		case request.Method == http.MethodDelete:
+			fmt.Fprintf(writer, receipt, "cancelled")
+		case request.Method != http.MethodPost:
+			http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
+		case query.Has("kind"):
+			desk.retractionCount.Add(1)
+			fmt.Fprintf(writer, receipt, "pending")
+		case query.Has("lookup") && !desk.hasTip.Load():
+			http.Error(writer, `{"error":"outcome_unknown"}`, http.StatusGone)
+		case outcome == "lost":
+			desk.hasTip.Store(true)
+			http.Error(writer, `{"error":"outcome_unknown"}`, http.StatusGone)
+		case outcome == "stored":
+			desk.hasTip.Store(true)
+			fmt.Fprintf(writer, receipt, "pending")
+		default:
+			http.Error(writer, fmt.Sprintf(`{"error":%q}`, outcome), http.StatusConflict)
+		}
+	})).Listener.Addr().String()
+	return desk
+}
+
+func (desk *mockDesk) runSend(t *testing.T, outcome, secretPath string) (exitCode int) {
+	t.Setenv(addressVariable, desk.address)
+	desk.outcome.Store(outcome)
+	return Run([]string{"send", "--timeout", "0s", "--idempotency-key", "key", "--secret-file", secretPath, "tip"})
+}
+
 func TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy(t *testing.T) {
-	tipID := strings.Repeat("a", 64)
-	receipt := `{"id":"` + tipID + `","state":"%s","linked_count":1}`
-	var response, query atomic.Value
-	addresses := map[string]string{}
-	for _, desk := range []string{"A", "B"} {
-		addresses[desk] = apitest.StartServer(t, "0123456789abcdef"+desk, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			switch request.Method + " " + request.URL.Path {
-			case "GET /v1/status":
-				_, _ = io.WriteString(writer, `{"member_count":5}`)
-			case "DELETE /v1/broadcasts":
-				fmt.Fprintf(writer, receipt, "cancelled")
-			case "POST /v1/broadcasts":
-				if query.Store(request.URL.RawQuery); response.Load() == "stored" {
-					fmt.Fprintf(writer, receipt, "pending")
-				} else {
-					http.Error(writer, fmt.Sprintf(`{"error":%q}`, response.Load()), http.StatusConflict)
-				}
-			default:
-				http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
-			}
-		})).Listener.Addr().String()
-	}
 	for attempts, isRetractionExpected := range map[string]bool{
-		"A:stored": false, "A:outcome_unknown A:stored": false, "A:busy B:stored": false, "A:busy B:outcome_unknown B:busy B:stored": false,
-		"A:outcome_unknown B:stored": true, "A:killed B:stored": true, "A:outcome_unknown A:busy B:stored": true, "A:busy A:outcome_unknown B:stored": true,
-		"A:outcome_unknown B:outcome_unknown B:stored": true, "A:outcome_unknown B:outcome_unknown": true,
+		"A:stored": false, "A:lost A:stored": false, "A:killed A:stored": false, "A:busy B:stored": false, "A:busy B:lost B:stored": false,
+		"A:lost B:busy": false, "A:lost B:busy A:stored": false,
+		"A:lost B:stored": true, "A:killed B:stored": true, "A:lost A:busy B:stored": true, "A:busy A:lost B:stored": true,
+		"A:lost B:lost B:stored": true, "A:lost B:lost": true,
 	} {
-		path := filepath.Join(t.TempDir(), "secret")
+		path, desks := filepath.Join(t.TempDir(), "secret"), map[string]*mockDesk{"A": startMockDesk(t), "B": startMockDesk(t)}
 		for attempt := range strings.FieldsSeq(attempts) {
-			desk, outcome, _ := strings.Cut(attempt, ":")
-			t.Setenv(addressVariable, addresses[desk])
-			t.Setenv(tokenVariable, "0123456789abcdef"+desk)
-			if response.Store(outcome); outcome != "killed" {
-				Run([]string{"send", "--timeout", "0s", "--idempotency-key", "key", "--secret-file", path, "tip"})
+			if name, outcome, _ := strings.Cut(attempt, ":"); outcome != "killed" {
+				desks[name].runSend(t, outcome, path)
 			} else if _, err := createSecretFile(path, "", true); err != nil {
 				t.Fatal(err)
+			} else {
+				desks[name].hasTip.Store(true)
 			}
 		}
-		response.Store("stored")
 		Run([]string{"retract", "--timeout", "0s", "--secret-file", path})
-		if isSent := strings.Contains(query.Load().(string), "kind=retraction"); isSent != isRetractionExpected {
+		if isSent := desks["A"].retractionCount.Load()+desks["B"].retractionCount.Load() > 0; isSent != isRetractionExpected {
 			t.Errorf("after %s, a retraction follows the cancellation: %t; expected %t", attempts, isSent, isRetractionExpected)
 		}
 	}
+}
+
+func TestRepeatOfSendPublishesNoCancelledTip(t *testing.T) {
+	path, first, second := filepath.Join(t.TempDir(), "secret"), startMockDesk(t), startMockDesk(t)
+	first.runSend(t, "lost", path)
+	Run([]string{"retract", "--secret-file", path})
+	if code := second.runSend(t, "stored", path); code != exitFailure || second.hasTip.Load() {
+		t.Errorf("the repeat exited with %d, and has stored the tip: %t; expected a refusal", code, second.hasTip.Load())
+	}
+}
+
+func TestRetractPublishesNoReasonOfATipThatWasCancelledBeforeARestart(t *testing.T) {
+	query, path := startUndecidedNode(t, "0123456789abcdef"), filepath.Join(t.TempDir(), "secret")
+	if _, err := createSecretFile(path, "linked_count 1\ntip_id "+strings.Repeat("a", 64), false); err != nil { // "cancel ID" leaves it unchanged.
+		t.Fatal(err)
+	}
+	Run([]string{"retract", "--secret-file", path, "a reason"})
+	var violation error
+	if query.Load() != nil {
+		violation = errors.New("the reason is submitted to a desk that has no record of the tip")
+	}
+	knownbug.ExpectFailure(t, "restart-publishes-reason-of-cancelled-tip", violation)
 }
 
 func TestRetractSendsNothingAfterAnUnansweredCancellationOfAnUnknownTip(t *testing.T) {

@@ -86,13 +86,9 @@ func (command *sendCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if file.path != "" && command.IdempotencyKey != nil { // Any other command has created its file, and has no repeat.
-		settings, _ := command.loadClientSettings() // broadcastSubmission reports an error.
-		file.startTipAttempt(computeKeyDigest(string(*command.IdempotencyKey), settings.APIToken))
-	}
 	submission := client.Submission{
 		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
-		IsPublic: command.Public, IsLast: command.Last, IsLookup: file.tipID != "",
+		IsPublic: command.Public, IsLast: command.Last, IsLookup: file.tipID != "" || file.isRetracted,
 	}
 	if command.Channel != nil {
 		submission.Channel = string(*command.Channel)
@@ -118,9 +114,13 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 		err = file.checkTip(storeCtx, nodeClient)
 	}
 	if err == nil {
+		file.startTipAttempt(storeCtx, nodeClient, &submission)
 		receipt, err = command.storeSubmission(storeCtx, nodeClient, submission, listPayloadRisks(submission.Payload, text))
 	}
-	if file.recordOutcome(submission, receipt, err); err != nil {
+	isEnded := file.isRetracted && submission.IsLookup && (submission.Kind != "" || file.tipID == "") // A tip with an ID may have been delivered.
+	if file.recordOutcome(submission, receipt, err); isEnded && client.GetErrorCode(err) == client.CodeOutcomeUnknown {
+		return &client.Error{Code: client.CodeTipRetracted, Message: file.path + " records that the tip is retracted or cancelled"}
+	} else if err != nil {
 		return err
 	}
 	if receipt.IsTipUnknown && !file.isCancelled {

@@ -1,60 +1,57 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"treecast/client"
 )
 
-// Invariant: before "send" may store a second copy of a tip, the secret's file says so, because a cancellation erases only
-// one copy. A file without a tip_id stands for an attempt at an unknown desk, unless its last attemptLine says otherwise.
+// Invariant: the secret's file counts each "send" that may have stored a copy of its tip, because a cancellation
+// erases only one copy. The file's creation stands for the first, and a later one is recorded before it submits.
 
-const (
-	// copyLabel is a line of the file of a tip that several desks may have stored.
-	copyLabel = "tip_copies possible"
-	// The other values of an attemptLine are the digests of an attempt with an unknown outcome.
-	attemptStarted, attemptRefused = "started", "refused"
-)
+// The lines of a secret's file that raise and lower that count.
+const attemptStartedLabel, attemptRefusedLabel = "tip_attempt started", "tip_attempt refused"
 
-var attemptLine = regexp.MustCompile(`tip_attempt (\w+)`)
+func (file secretFile) countPossibleCopies() int {
+	return 1 + strings.Count(file.content, attemptStartedLabel) - strings.Count(file.content, attemptRefusedLabel)
+}
 
-// startTipAttempt precedes the submission of the file's tip.
-func (file *secretFile) startTipAttempt(keyDigest string) {
-	var previous string
-	for _, line := range attemptLine.FindAllStringSubmatch(file.content, -1) {
-		previous = line[1]
+// startTipAttempt counts submission, or makes it a lookup if the node has it from an earlier attempt.
+func (file *secretFile) startTipAttempt(ctx context.Context, nodeClient *client.Client, submission *client.Submission) {
+	if file.isNew || file.path == "" || submission.Kind != "" || submission.IsLookup {
+		return
 	}
-	file.attemptDigest, file.isOnlyAttempt = keyDigest, file.isNew || previous == attemptRefused
-	switch {
-	case file.isNew || file.tipID != "": // The second is a lookup.
-	case previous == attemptRefused:
-		file.appendAttemptLine("tip_attempt " + attemptStarted)
-	case previous != keyDigest && !strings.Contains(file.content, copyLabel):
-		file.appendAttemptLine(copyLabel)
+	lookup := *submission
+	lookup.IsLookup = true
+	ctx, cancel := context.WithTimeout(ctx, tipCheckTimeout)
+	defer cancel()
+	if _, err := nodeClient.Submit(ctx, lookup, 0); err == nil {
+		submission.IsLookup = true
+	} else {
+		file.isAttemptCounted = file.appendAttemptLine(attemptStartedLabel)
 	}
 }
 
-// finishTipAttempt records an error of the submission, so that a repeat need not count as a copy.
-func (file secretFile) finishTipAttempt(submissionErr error) {
-	switch {
-	case submissionErr == nil || !file.isOnlyAttempt:
-	case errors.Is(submissionErr, client.ErrOutcomeUnknown):
-		file.appendAttemptLine("tip_attempt " + file.attemptDigest)
-	default:
-		file.appendAttemptLine("tip_attempt " + attemptRefused)
+// finishTipAttempt takes a refused attempt out of the count. A removable file is gone, or in use by another command.
+func (file secretFile) finishTipAttempt(submission client.Submission, submissionErr error) {
+	isCounted := file.isAttemptCounted || file.isNew && !file.isRemovable && submission.Kind == ""
+	if isCounted && submissionErr != nil && !errors.Is(submissionErr, client.ErrOutcomeUnknown) {
+		file.appendAttemptLine(attemptRefusedLabel)
 	}
 }
 
-func (file secretFile) appendAttemptLine(line string) {
-	if err := file.appendLines("\n" + line + "\n"); err != nil {
+func (file secretFile) appendAttemptLine(line string) (isAppended bool) {
+	err := file.appendLines("\n" + line + "\n")
+	if err != nil {
 		printRisk(fmt.Sprintf("the secret's file does not record this attempt to send the tip: %v", err))
 	}
+	return err == nil
 }
 
 // mayHaveOtherCopy reports whether a repeat at another desk may have stored a tip with the secret that is not the one with id.
 func (file secretFile) mayHaveOtherCopy(id string) bool {
-	return strings.Contains(file.content, copyLabel) || strings.Contains(strings.ReplaceAll(file.content, "tip_id "+id, ""), "tip_id ")
+	return file.countPossibleCopies() > 1 || strings.Contains(strings.ReplaceAll(file.content, "tip_id "+id, ""), "tip_id ")
 }

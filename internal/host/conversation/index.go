@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/core/outbox"
 	"treecast/internal/core/recent"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -74,8 +75,8 @@ type index struct {
 	// recentRanks has the highest kind and the highest correction revision of each author.
 	recentRanks  recent.Map[authorKey, rank]
 	reservations map[reservationKey]*reservation
-	// cancelledTips lets the repeat of a cancellation find the receipt.
-	cancelledTips recent.Map[authorKey, message.ID]
+	// cancelledTips answers the repeat of a cancellation, even after the outbox has erased the receipt.
+	cancelledTips recent.Map[authorKey, outbox.Receipt]
 	// lastEncoded is the reservation that awaits HandleSubmission.
 	lastEncoded *reservation
 	// end follows the last indexed position.
@@ -87,7 +88,7 @@ func newIndex(table *store.FrameTable) index {
 	return index{
 		table: table, frames: positionSet{}, sealed: positionSet{}, unreadable: positionSet{}, reservations: map[reservationKey]*reservation{},
 		recentMarkers: recent.Map[marker, struct{}]{Capacity: recentFrameCount}, recentRanks: recent.Map[authorKey, rank]{Capacity: recentFrameCount},
-		cancelledTips: recent.Map[authorKey, message.ID]{Capacity: recentFrameCount},
+		cancelledTips: recent.Map[authorKey, outbox.Receipt]{Capacity: recentFrameCount},
 	}
 }
 

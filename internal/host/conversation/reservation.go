@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"context"
 	"maps"
 
 	"treecast/client"
@@ -78,7 +79,8 @@ func (log *Log) FindCancellationTarget(secret Secret) (message.ID, error) {
 	author := secret.deriveAuthor()
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	id, exists := log.index.cancelledTips.Get(author)
+	cancelled, exists := log.index.cancelledTips.Get(author)
+	id := cancelled.ID
 	if reserved := log.index.reservations[reservationKey{kind: frameTip, author: author}]; reserved != nil {
 		id, exists = reserved.id, true
 	}
@@ -92,6 +94,18 @@ func (log *Log) FindCancellationTarget(secret Secret) (message.ID, error) {
 		return id, newError(client.CodeNotCancellable, "the tip with this secret is delivered, or has a correction or a retraction")
 	}
 	return id, nil
+}
+
+// FindCancelledTip returns the receipt of the tip with secret if this process has cancelled it, and the desk has no other copy.
+func (log *Log) FindCancelledTip(ctx context.Context, secret Secret) (outbox.Receipt, bool) {
+	log.mutex.Lock()
+	receipt, isCancelled := log.index.cancelledTips.Get(secret.deriveAuthor())
+	log.mutex.Unlock()
+	if !isCancelled {
+		return receipt, false
+	}
+	found, err := log.readBudget(ctx, secret)
+	return receipt, err == nil && found.channelLength == 0
 }
 
 // newRecentMarkerTest returns the markerTest for the core.
@@ -127,7 +141,7 @@ func (log *Log) HandleReceipt(receipt outbox.Receipt) {
 			return false
 		}
 		if key.kind == frameTip && receipt.State == outbox.StateCancelled {
-			log.index.cancelledTips.Set(key.author, receipt.ID)
+			log.index.cancelledTips.Set(key.author, receipt)
 		}
 		reserved.state, reserved.position = receipt.State, log.index.end
 		return receipt.State == outbox.StateRefused || receipt.State == outbox.StateCancelled

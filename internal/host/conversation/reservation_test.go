@@ -214,3 +214,17 @@ func TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret(t *testing
 	f.appendMessages(f.signFrame(secret, frameTip, 0, 9))
 	checkTarget("after another desk has sent a tip with the secret", message.ID{}, client.CodeNotCancellable)
 }
+
+func TestCancelledTipTakesNoCorrectionUnlessTheDeskHasACopy(t *testing.T) {
+	f, secret := newFixture(t), drawSecret()
+	f.HandleReceipt(outbox.Receipt{ID: f.submitRequest(Request{Kind: client.KindTip, Secret: &secret}).ID(), State: outbox.StateCancelled})
+	correction := Request{Kind: client.KindCorrection, Secret: &secret, LinkedCount: 1}
+	if _, err := f.encodeRequest(newChannel(), correction); client.GetErrorCode(err) != client.CodeTipRetracted {
+		t.Errorf("the correction gave %v; expected %s", err, client.CodeTipRetracted)
+	}
+	f.appendMessages(f.signFrame(secret, frameTip, 0, 9))
+	f.submitRequest(correction)
+	if _, isCancelled := f.FindCancelledTip(t.Context(), secret); isCancelled {
+		t.Error("the tip counts as cancelled although the log has a copy")
+	}
+}

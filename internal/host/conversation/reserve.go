@@ -54,11 +54,14 @@ func (r rank) getCorrectionRevision() uint32 {
 }
 
 func (draft *Draft) checkBudget(linkedCount int, isRetracted bool) error {
+	_, isCancelled := draft.log.index.cancelledTips.Get(draft.Secret.deriveAuthor())
 	switch {
 	case isRetracted && draft.Kind != client.KindAnswer:
 		return newError(client.CodeTipRetracted, "the tip is retracted already, or this node is still sending its retraction")
 	case draft.Kind == client.KindRetraction:
 		return nil
+	case isCancelled && draft.Kind == client.KindCorrection && draft.budget.channelLength == 0:
+		return newError(client.CodeTipRetracted, "the tip was cancelled before it left this node")
 	case linkedCount == 0 || draft.budget.isArchived && draft.LinkedCount == 0:
 		return newError(client.CodeNotFound, "this node stores no tip with this secret, and linked_count is absent, so its leak budget is unknown; "+
 			"only a retraction can be sent")

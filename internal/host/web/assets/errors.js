@@ -12,7 +12,7 @@ const textByErrorCode = {
   channel_exists: 'The channel’s name is in use. Choose another.',
   channel_changed: 'The channel has been closed. Choose another, or no channel.',
   budget_exhausted: 'Another message about this tip could reveal your desk. You can still retract the tip.',
-  tip_retracted: 'The tip is retracted already.',
+  tip_retracted: 'The tip is retracted already, or cancelled.',
   payload_too_large: 'The text is too long.',
   submission_expired: 'Treecast did not answer in time.',
   storage_failed: 'Treecast cannot write to this computer’s disk, which may be full.',

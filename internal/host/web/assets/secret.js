@@ -34,7 +34,8 @@ export function parseSecret(text) {
   const readMaximum = (pattern) => Math.max(0, ...listMatches(pattern));
   return {
     secret, linkedCount: readMaximum(/linked_count (\d+)/g), lastRevision: readMaximum(/last_revision (\d+)/g),
-    tipIDs: listMatches(/tip_id ([0-9a-f]{64})/g), mayHaveCopies: text.includes('tip_copies possible'),
+    tipIDs: listMatches(/tip_id ([0-9a-f]{64})/g),
+    mayHaveCopies: listMatches(/tip_attempt started/g).length > listMatches(/tip_attempt refused/g).length,
     isForQuestion: text.includes(QUESTION_LABEL) && !text.includes('tip_id '),
     isRetracted: listMatches(/tip_status retracted(?: ([0-9a-f]{8})\b)?/g).some((checksum) => !checksum || checksum === formatChecksum(secret)),
   };
