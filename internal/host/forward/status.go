@@ -12,17 +12,18 @@ func refreshStatus(ctx context.Context, node *client.Client, entry *client.Entry
 	if entry.AuthorKey == "" || entry.Kind == client.KindRetraction || entry.Status == client.StatusRetracted {
 		return
 	}
-	latest, _ := repeatUntilAnswered(ctx, func(ctx context.Context) (client.Annotation, error) { // A refusal leaves entry unchanged.
+	latest, err := repeatUntilAnswered(ctx, func(ctx context.Context) (client.Annotation, error) {
 		if stored, err := node.GetMessage(ctx, entry.ID); err == nil {
 			return stored.Annotation, nil
 		}
-		// A node that lacks entry may have been rolled back, and have only an earlier correction.
-		if annotation, err := node.GetTipStatus(ctx, entry.AuthorKey); err != nil || annotation.Status == client.StatusRetracted {
-			return annotation, err
+		annotation, err := node.GetTipStatus(ctx, entry.AuthorKey)
+		if err == nil && annotation.Status == client.StatusCorrected {
+			// A node that was rolled back refuses the cursor, and may have only an earlier correction.
+			_, err = node.ReadPage(ctx, entry.Cursor, 1)
 		}
-		return client.Annotation{}, nil
+		return annotation, err
 	})
-	if latest.Status != "" {
+	if err == nil && latest.Amendment != nil && latest.Amendment.ID != entry.ID {
 		entry.Status, entry.Amendment = latest.Status, latest.Amendment
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -25,6 +26,9 @@ func TestRepeatedPostHasThePresentStatus(t *testing.T) {
 		{"a retraction", `"accepts_replies":true`, retracted, retracted, "retraction"},
 		{"a later correction", `"kind":"correction"`, corrected, corrected, "correction"},
 		{"a retraction and retention", `"accepts_replies":true`, absent, retracted, "retraction"},
+		{"a correction and retention", `"accepts_replies":true`, absent, corrected, "correction"},
+		{"a later correction and retention", `"kind":"correction"`, absent, corrected, "correction"},
+		{"retention of the latest correction", `"kind":"correction"`, absent, `{"status":"corrected","amendment":{"id":"entry"}}`, ""},
 		{"a rollback to an earlier correction", `"kind":"correction"`, absent, corrected, ""},
 		{"a rollback of the retraction", retracted[1 : len(retracted)-1], corrected, corrected, "retraction"},
 		{"a rollback of the correction", corrected[1 : len(corrected)-1], `{}`, `{}`, "correction"},
@@ -35,6 +39,11 @@ func TestRepeatedPostHasThePresentStatus(t *testing.T) {
 			node := apitest.StartServer(t, "token", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				body, isLookup := map[string]string{"/v1/messages/entry": test.message, "/v1/authors/aa": test.author}[request.URL.Path]
 				switch {
+				case request.URL.Path == "/v1/messages" && strings.Contains(test.description, "rollback"):
+					writer.WriteHeader(http.StatusGone)
+					body = `{"error":"unknown_cursor"}`
+				case request.URL.Path == "/v1/messages":
+					body = "{\"messages\":[\n],\"next_cursor\":\"1\"}\n"
 				case !isLookup:
 					body = `data: {"cursor":"1","id":"entry","author_key":"aa",` + test.streamed + "}\n\ndata: malformed\n"
 				case postCount.Load() == 0:
