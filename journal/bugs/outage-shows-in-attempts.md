@@ -17,6 +17,24 @@ But a channel skips 5% of its windows on purpose, and colluders can drop more, s
 
 Among 1,000 members each lost burst would cost 3.6 hours on average.
 
+**Second failed attempt: let a few retries imitate an outage.** The tip's return is evidence too, because its desk must have returned within the longest deferral S before it.
+To explain a silence of up to D as well as that desk does, 20 times over, a share of 20 D / (N S) of the retries of N honest desks must wait for a uniform part of D.
+For D of 72 hours, that is 4% among 50,000 members and 29% among 1,000. The commit "Defer a share of the retries like an outage", which the next one reverts, does that. The seeds were fixed beforehand.
+
+| Run | Without | With |
+|---|---|---|
+| 100 peers with the tree and the rules of 50,000, a fifth dropping, seeds 61001 to 61003: tips pending at the end, of 3,399 | 0 | 1 |
+| `stopped-retries.toml`, seed 51001: tips pending at the end, of 1,717 | 53 | 92 |
+| The same: senders named, of all tips | 0.4% (0.2 to 0.9) | 0.4% (0.2 to 0.8) |
+| The same, of the retried tips | 0.6% (0.1 to 3.4) | 1.5% (0.4 to 5.4) |
+
+Among 50,000 the cost does fall on few tips, but each waits for 36 hours on average, with its channel and its amendments. It was not kept, for these reasons:
+
+- It names no fewer senders, as the next paragraph explains. It only makes colluders less sure.
+- Leaves read what they withhold, so colluders could delay a chosen tip by days, whenever they alone hold it and the draw hits.
+- By calculation, one tip in 400,000 is both withheld and followed by its desk's stop. At the rates above, each of those would cost over 100 delayed tips among 50,000 members, and about 9,000 among 1,000.
+- It hides no desk that stays down for longer than D, such as a seized one. No running desk can imitate that without losing its tip.
+
 **No retry policy lowers the share that is named.** Colluders can name the first desk that stops after an attempt, whether or not a retry is due. Up to its stop, the sender acts alike under every policy, so that guess is right equally often.
 Late retries would only keep them from knowing when it is right. If outages are independent of sending, it is right for one withheld tip in as many as there are honest desks, like a blind guess.
 If a user stops the desk just after sending, it is right for [published tips too](uptime-names-sender.md).
@@ -25,7 +43,6 @@ If a user stops the desk just after sending, it is right for [published tips too
 
 | Design | Why not |
 |---|---|
-| Defer only a random share of the retries | An accusation is right 5% of the time if that share is 20 divided by the honest desks, or 2.8% among 1,000. About 0.3% of all tips would then wait for hours without any fault, and far more under droppers |
 | Imitate the outage of a desk that has just stopped | Colluders can stop at will, and so delay every retry for as long as they like |
 | Delay a requested stop until the tip has returned | Only a sender would linger, and it would stop at a fixed time after its tip's release. That names it without any withholding. It also does nothing for a crash or a suspension |
 | Send a second window in advance | It doubles every tip's exposure and load, and a desk can stop before that window has left |
@@ -35,7 +52,8 @@ Colluders named only 2 of the 56, because dozens of desks stop in any 15 s of th
 With the assumed outages, 1% of the desks stop in an hour, so a sender stops within 15 s of an attempt about once in 24,000 times.
 
 **A tip that a release before renewal has stored leaves with its passed hour.** Its ID covers the hour, so another hour needs another ID, which no node can recognize as the same tip. Those releases did not store whether a tip had left.
-So the tip shows its hour, or may be delivered twice, or is lost. [Withholding it](signed-hour-names-sender.md) was built, and lost tips. It is deferred like any other.
+So the tip shows its hour, or may be delivered twice, or is lost. [Withholding it](signed-hour-names-sender.md) was built, and lost tips.
+[A new ID](gap-fails-undelivered-tip.md) was built too, and gave a false receipt or a repeat. So the tip is deferred like any other, and its suspects are the desks that went down around its hour.
 
 **A desk whose downlink alone is cut takes its tip for unsent.** After a time gap it then repeats a delivered tip, which the directories set aside as listed. It cannot tell that from a cut in both directions, in which the tip would otherwise be lost.
 
