@@ -119,7 +119,7 @@ func (outbox *Outbox) voidPositions(validEnd chain.Position) {
 		pending = cmp.Or(pending.beforeAcceptance, pending)
 		pending.acceptance, pending.rejection, pending.orphanedHeight = acceptanceTimer{}, rejection{}, 0
 		if pending.Search.Start = min(pending.Search.Start, validEnd); pending.Message != nil {
-			pending.hourBeforeEpoch = max(pending.hourBeforeEpoch, pending.Message.Hour())
+			pending.hourBeforeEpoch = pending.Message.Hour()
 		}
 		if search := &pending.Search; search.Position >= validEnd {
 			if search.Position = validEnd; search.Result == SearchListed {

@@ -426,7 +426,11 @@ func TestGapThatFollowsTheClosureOfItsHourLimitsNoRenewal(t *testing.T) {
 			f.deliver(false)
 			lost := f.submit("")
 			f.runUntilSent(lost)
-			f.stored.IsRestored = test.isRestored
+			if test.isRestored { // Its first write clears the flag.
+				f.stored.IsRestored = true
+				f.restart()
+				f.runUntil(f.round + 2)
+			}
 			outages["restart"](f, 1000*roundsPerHour)
 			if test.isRenewedBeforeEpoch {
 				f.directory.isRunning = true
