@@ -362,6 +362,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A relay with a lost host's longer roster could not return with a new key](longer-lost-roster-blocks-new-key.md)
 - [A relay with a lost host's longer roster ignored all updates](longer-lost-roster-strands-relay.md)
 - [`send` gave up on an accepted tip](lost-acceptance-becomes-unknown.md)
+- [Partly open: a tip left just after an outage that had lost only its desk's cells](lost-cells-skip-deferral.md)
 - [A restart could change the order under an open search](lost-history-reorders-search.md)
 - [Relays that only lost their neighbors caused a needless gap](lost-links-cause-a-gap.md)
 - [Relays that had lost their logs never became ready](lost-logs-block-the-gap-vote.md)

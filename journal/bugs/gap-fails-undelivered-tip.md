@@ -29,6 +29,7 @@ A record now has the first position that can list it, and the rule applies only 
 **A gap that came after the tip's hour had closed counted too.** A desk crashes on a Friday, its cells are lost, and the directories lose their quorum on Sunday. That epoch voids only what follows its base, where the hour was closed,
 so the inherited index has any listing of the tip. Such a tip is now renewed, if that is the only epoch since its submission and the outbox was not restored.
 The test is `TestGapThatFollowsTheClosureOfItsHourLimitsNoRenewal`, which failed before.
+An independent review showed that the guard for a restored outbox was only in memory, so a second start renewed the tip. A restoration now lowers the record's stored first position, and the test restarts twice.
 
 **What remains.** These tips still fail undelivered, and are reported as failed. In each case the network has lost the record that P2 or P3 needs.
 

@@ -28,7 +28,7 @@ The kept schedule `withheld-tip-164` now simulates 3.6 hours of deferral among 4
 
 **Cost.** By calculation, such a tip waits 4.3 minutes on average among 50,000 desks, and 3.6 hours among 1,000. That includes a retraction whose tip is published, because it would name that tip's sender. Small networks defer nothing. Colluders that can keep a desk unready for 3 s can delay its pending tips as long.
 
-**What remains.** A desk that loses only its cells does not notice that outage.
+**What remains.** A desk that [loses only its cells](lost-cells-skip-deferral.md) for a few seconds does not notice that outage.
 A tip that is not renewed hides only among the returns from outages of under about 2 hours, because its hour excludes the others. If outages last 8 hours on average, that is about 6 of the 72, by calculation.
 That breaks no promise if outages are independent of sending. The tips that wait through short outages are then as small a share as those returns, so the two kinds together are named about 2 times in 72.
 `deferred-tips.toml` has only short outages, and names 1.8%.

@@ -78,6 +78,8 @@ type Core interface {
 	HandleKeyRefusal(now clock.Local, serialInForce uint64)
 	// HandlePortTest reports the latest test of this relay's port. The monitor leaves it out while isUDPClosed.
 	HandlePortTest(isUDPClosed bool)
+	// HandleSizeProbe reports whether datagrams of a cell's size are lost while small ones arrive. That counts as an outage.
+	HandleSizeProbe(areCellsLost bool)
 
 	// HandleEpoch adds a verified epoch of this network, and ignores one that is not the highest. Gossip spreads it.
 	HandleEpoch(now clock.Local, epoch *chain.Epoch)

@@ -39,7 +39,8 @@ type presence struct {
 // isAvailable is false whenever other members could see that the node is not working. A cut shows in
 // the missing replies long before the node lacks a majority.
 func (conditions Conditions) isAvailable(now clock.Local) bool {
-	return conditions.isReady() && conditions.NoTreeReason == "" && !conditions.IsDiskFailing && now.Sub(cmp.Or(conditions.LastReplyAt, now)) <= MinVisibleOutage
+	return conditions.isReady() && conditions.NoTreeReason == "" && !conditions.IsDiskFailing && !conditions.AreCellsLost &&
+		now.Sub(cmp.Or(conditions.LastReplyAt, now)) <= MinVisibleOutage
 }
 
 // deferAfterOutage stops the anonymous bursts during a visible outage, and defers them at its end.

@@ -48,6 +48,11 @@ var outages = map[string]func(f *fixture, resumeRound int){
 		f.runUntil(resumeRound)
 		f.SetConditions(ready)
 	},
+	"lost cells": func(f *fixture, resumeRound int) {
+		f.SetConditions(outbox.Conditions{AreCellsLost: true})
+		f.runUntil(resumeRound)
+		f.SetConditions(ready)
+	},
 	"full disk": func(f *fixture, resumeRound int) {
 		f.SetConditions(outbox.Conditions{IsDiskFailing: true})
 		f.runUntil(resumeRound)

@@ -148,6 +148,9 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.diagnoser, err = diagnosis.New(diagnosis.Config{
 		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, Logger: daemon.logger,
 		GetState: daemon.driver.getRosterAndStatus, IsKeyRefused: options.IsKeyRefused, RecordPortSurvey: options.RecordPortSurvey,
+		RecordSizeProbe: func(areLost bool) {
+			daemon.driver.runEvent(func(clock.Local) { daemon.driver.core.HandleSizeProbe(areLost) })
+		},
 		RecordPortTest: func(isUDPClosed bool) {
 			daemon.driver.runEvent(func(clock.Local) { daemon.driver.core.HandlePortTest(isUDPClosed) })
 		},

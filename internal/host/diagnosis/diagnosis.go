@@ -2,7 +2,7 @@
 // version, a changed address, a closed port, or a second running copy of the desk.
 //
 // It checks a few relays on a timer that depends only on the node's connection, never on its
-// outbox or a status request. It only warns, and nothing in the protocol depends on it.
+// outbox or a status request. It only warns, except that the core learns of a closed port and of lost cells.
 package diagnosis
 
 import (
@@ -63,6 +63,8 @@ type Config struct {
 	IsKeyRefused func(context.Context) bool
 	// RecordPortTest, if not nil, gets the result of each test of this relay's own port.
 	RecordPortTest func(isUDPClosed bool)
+	// RecordSizeProbe, if not nil, gets the result of each test of large datagrams.
+	RecordSizeProbe func(areLargeDatagramsLost bool)
 	// RecordPortSurvey, if not nil, makes the node test the ports of the other relays, and gets each result.
 	RecordPortSurvey func(PortSurvey)
 	Logger           *slog.Logger
@@ -118,9 +120,9 @@ func (diagnoser *Diagnoser) Run(ctx context.Context) {
 				found = &rosterCause{*cause, status.RosterSerial}
 			}
 			diagnoser.cause.Store(found)
-			diagnoser.areLargeDatagramsLost.Store(diagnoser.probeDatagramSize(ctx, members))
-		} else {
-			diagnoser.cause.Store(nil)
+			diagnoser.checkDatagramSize(ctx, members)
+		} else if diagnoser.cause.Store(nil); diagnoser.suspectsNewLoss(ctx, members) {
+			diagnoser.checkDatagramSize(ctx, members)
 		}
 		warnings := diagnoser.ListWarnings(status)
 		for _, warning := range warnings {
@@ -211,6 +213,20 @@ func (diagnoser *Diagnoser) confirmRevocation(ctx context.Context, cause *node.W
 	}
 	return newWarning(client.WarningRevoked,
 		"the operator has revoked or replaced this desk's key; ask for a new invitation")
+}
+
+// suspectsNewLoss reports whether one random relay answers only a small datagram. Lost cells are an outage that
+// defers anonymous broadcasts, so a node of a large network cannot wait for workingInterval to notice it.
+func (diagnoser *Diagnoser) suspectsNewLoss(ctx context.Context, members *roster.Roster) bool {
+	return members.IsLarge() && !diagnoser.areLargeDatagramsLost.Load() &&
+		diagnoser.Network.ProbeDatagramSize(ctx, diagnoser.drawRelays(members, 1, rand.IntN)) > 0
+}
+
+func (diagnoser *Diagnoser) checkDatagramSize(ctx context.Context, members *roster.Roster) {
+	areLost := diagnoser.probeDatagramSize(ctx, members)
+	if diagnoser.areLargeDatagramsLost.Store(areLost); diagnoser.RecordSizeProbe != nil && ctx.Err() == nil {
+		diagnoser.RecordSizeProbe(areLost)
+	}
 }
 
 // probeDatagramSize reports whether large datagrams are lost. One answer to a large one refutes that.
