@@ -660,6 +660,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [One member could make every node open a file for each of thousands of hours](signed-hours-exhaust-descriptors.md)
 - [The simulator said "kept" while senders forgot their tips](sim-ends-before-sender-restart.md)
 - [When two desks caught up together, the inbox buried the newest tip](site-outage-buries-newest-tip.md)
+- [After a plain rotation of the signing key, a merge undid the other roster as a thief's](skipped-roster-is-taken-for-stolen.md)
 - [A desk with a budget could deliver a channel's first tip after its later ones](skips-hide-open-gap.md)
 - [A backup to a hanging disk blocked `revoke`](slow-backup-blocks-revocation.md)
 - [A desk's slow clock made its retention delete new tips](slow-clock-removes-fetched-tips.md)

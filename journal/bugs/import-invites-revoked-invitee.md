@@ -10,6 +10,8 @@
 | The desk was also invited after the backup | `recover` compared the IDs only with the names that it had | An invitation compares each new name too | `TestImportInvitesNoDeskThatWasInvitedAndRevokedSinceTheBackup` |
 | The desk was revoked before the backup, invited again, and revoked again. An independent test found this | Its second ID was sought only while the roster had the first, and a repeated first ID counted as known | The first four IDs are sought, and a repeated one makes the desk `unconfirmed` | `TestImportInvitesNoDeskThatWasRevokedAgainSinceTheBackup` |
 
+The fix of the second case at first dropped the cells of the desk's row, so that it could relay after its return. An independent test found that (`TestImportStoresTheCellsOfADeskThatOnlyTheRosterRevokes`).
+
 **Cost.** One more command after a recovery with that many revocations. By calculation, one new name in 30 million matches an ID by chance, and then needs `rotate`.
 
 **Limit.** [The first two cases together](evicted-revocation-permits-invitation.md).

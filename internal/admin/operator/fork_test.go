@@ -334,3 +334,25 @@ func TestRotationDuringAPollAwaitsTheNextOne(t *testing.T) {
 		}
 	})
 }
+
+func TestMergeAfterAPlainRotationUndoesNoRoster(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	checkNoError(t, f.Revoke([]string{"0"}))
+	held := f.publishChange()
+	_, err := restored.Recover(false)
+	checkNoError(t, errors.Join(err, restored.RotateSigningKey(f.GetOperatorKeyFile())))
+	network, err := restored.ReadNetwork()
+	checkNoError(t, err)
+	restored.unknownSerials.Store(&roster.SerialRange{Start: held.Serial, End: network.MinSerial})
+	restored.publishRoster()
+	if recovery := restored.recoverFrom(f); !recovery.IsFork || recovery.IsDirectoryShutOut {
+		t.Errorf("the recovery is %+v; expected a merge", recovery)
+	}
+	_, err = restored.Readmit(nil)
+	checkNoError(t, err)
+	merged := restored.publishRoster()
+	if checkNoError(t, held.CheckUpdate(merged.Certificate())); merged.IsActive(1) || !merged.IsActive(5) {
+		t.Errorf("the revoked desk is active: %t, and the added one: %t", merged.IsActive(1), merged.IsActive(5))
+	}
+}

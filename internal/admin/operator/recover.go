@@ -151,10 +151,14 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 	if err != nil {
 		return recovery, err
 	}
-	if forked := operator.forkedRoster.Swap(nil); forked != nil {
+	forked, skipped := operator.forkedRoster.Swap(nil), operator.skippedRoster.Swap(nil)
+	// A plain rotation of the signing key also skips serials, and leaves no recovery to repeat.
+	if network := operator.loadedNetwork.Load(); skipped != nil && !isUndo && !network.Readmission.IsAdopted && !network.IsRetiredKeyStolen {
+		forked = skipped
+	}
+	if forked != nil {
 		return operator.recoverFromFork(forked, newest, isUndo)
 	}
-	skipped := operator.skippedRoster.Swap(nil)
 	err = operator.update(func(registry *registry) (err error) {
 		if isUndo {
 			registry.Revocations.ReplacedEnd = max(registry.Revocations.ReplacedEnd, registry.MinSerial)

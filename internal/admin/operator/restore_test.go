@@ -332,3 +332,15 @@ func TestImportInvitesNoDeskThatWasRevokedAgainSinceTheBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestImportStoresTheCellsOfADeskThatOnlyTheRosterRevokes(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	checkNoError(t, f.Revoke([]string{f.invite("North", time.Hour).Name}))
+	f.publishRoster()
+	restored.recoverFrom(f)
+	restored.listInvitedNames([]Invitee{{Name: "North", IsRelayBarred: true}})
+	if issued, err := restored.Rotate("North", time.Hour); err != nil || !issued.IsRelayBarred {
+		t.Errorf("the desk is %+v with the error %v; expected one that may not relay", issued.Desk, err)
+	}
+}

@@ -1,0 +1,11 @@
+# After a plain rotation of the signing key, a merge undid the other roster as a thief's
+
+**Found by** an independent test of the fixes.
+
+**Symptom.** A lost host's last roster revokes a desk, and reaches one relay. The operator restores a backup, rotates the signing key, and merges that relay's roster. The command undid it, and `readmit --all` let the revoked desk back.
+
+**Cause.** A roster among the skipped serials repeated the last recovery, which was taken for an undo unless it had recorded an adoption. A plain rotation skips serials without any such recovery.
+
+**Fix.** Such a roster is merged as a fork, unless the operator has declared a key stolen or passes `--undo`.
+
+**Test.** `TestMergeAfterAPlainRotationUndoesNoRoster`.
