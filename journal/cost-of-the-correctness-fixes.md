@@ -61,3 +61,12 @@ Among 3,000 peers, 25a6ab51 and 7aed05ae ran alternately with the seeds 4401 to 
 
 A tip is also pending for longer, so more senders stop before they have their answer: 10 to 20 of about 2,900 in `peak`, against 7 to 11.
 `covert` with seed 4402 did not end within 13 minutes, because it awaited two deferred tips. Its figures are from a second run that did not await them.
+
+Among 50,000 peers, `peak` ran once with seed 4401 at each of two commits. The second run did not await deferred tips.
+
+| Commit | Submission to 99%, p50 and p99 | Acceptance, p50 and p99 | Ingress per payload byte |
+|---|---|---|---|
+| 6159807a | 3.9 and 4.7 s | 6.8 and 8.0 s | 1.30 |
+| acf0a0c4 | 7.7 and 17.5 s | 11.5 and 21.1 s | 1.31 |
+
+So the p99 met its target of 5 s at full scale before the windows, and no longer does.
