@@ -9,4 +9,7 @@
 **Why it stays.** Nothing that remains tells this desk from a new one. An import refuses only if the backup has another desk that has not joined. To refuse in every case, the registry needs a new field.
 The guide says to repeat such a `revoke`.
 
+**Second form,** from an independent test. The IDs of names depend on the signing key at the upgrade. So a backup of the previous release matches none of them if that key was replaced between the backup and the upgrade.
+The changelog asks for a new backup after the upgrade.
+
 **Test.** `TestImportInvitesNoneOfManyDesksThatWereInvitedAndRevokedSinceTheBackup` is expected to fail.

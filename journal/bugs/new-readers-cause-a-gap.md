@@ -9,4 +9,6 @@
 **Why it stays.** The backup and the pending roster list the same members in both histories, and in one of them those members have accepted a tip. `RelaysOfASkippedRosterBecomeReaders` lost that tip without a gap while they did not count.
 The relays have the missing roster, but no request gives it to `appoint`. That needs a change of the protocol.
 
+**Second form.** Above 128 relays, `appoint` asks only a sample, which cannot show that all but two have run. Asking all would rarely help, because a tenth of a large network is offline.
+
 **Test.** `TestReadersThatJoinedSinceTheBackupCountAsNoRelays` is expected to fail.

@@ -21,7 +21,7 @@ skipped, pending and unspread rosters. All of its 12 seeds failed before. It als
 
 **Wrong guesses.** A relay of a pending roster seemed to count as a witness of the roster before, but its node starts only at the activation. The first version required all relays but one. The model showed that a roster has at least four, and that a roster which is stored twice counted as a skipped one.
 
-**Cost.** If a restoration coincides with a lost quorum, two further relays that are down or have restarted give every desk a gap, where half were needed. That is the usual case in a large network with a single directory.
+**Cost.** If a restoration coincides with a lost quorum, two further relays that are down or have restarted give every desk a gap, where half were needed. Above 128 relays the gap is then certain, because a sample cannot show that all but two have run.
 A power failure of the operator's host counts as a restoration until its next roster. [New readers](new-readers-cause-a-gap.md) can cause a gap too.
 
 **Limits.** A service that was told `recover --no-network` while it was merely cut off can form a second network from new relays, which the guide warns of. If that network is lost, nothing records its tips.

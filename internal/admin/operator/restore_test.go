@@ -344,3 +344,22 @@ func TestImportStoresTheCellsOfADeskThatOnlyTheRosterRevokes(t *testing.T) {
 		t.Errorf("the desk is %+v with the error %v; expected one that may not relay", issued.Desk, err)
 	}
 }
+
+func TestPendingCancellationOfABackupHidesNoLaterOne(t *testing.T) {
+	for name, isRevokedAgain := range map[string]bool{"revoked again": true, "still invited": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			checkNoError(t, f.Revoke([]string{f.invite("North", time.Hour).Name}))
+			f.rotate("North")
+			restored := f.restoreBackup()
+			if isRevokedAgain {
+				checkNoError(t, f.Revoke([]string{"North"}))
+			}
+			f.publishRoster()
+			restored.recoverFrom(f)
+			if invited := restored.listInvitedNames([]Invitee{{Name: "North"}}); len(invited) == 0 != isRevokedAgain {
+				t.Errorf("the import has invited %q", invited)
+			}
+		})
+	}
+}

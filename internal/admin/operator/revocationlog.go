@@ -269,10 +269,10 @@ func (registry *registry) applyCancellations(other *roster.Roster, desks []*Desk
 	for _, desk := range desks {
 		secret := registry.getCancellationSecret(desk)
 		isListed := desk.Entry != nil && other.IsActive(desk.Index) && other.Member(desk.Index).Keys.Identity == desk.Entry.Keys.Identity
-		isPending := other.Revocations.HasCancellation(forked, secret) && registry.isCancellationPending(secret)
-		isCancelled := other.Revocations.HasCancellation(unknown, secret) && !isPending
+		hasOnlyPending := other.Revocations.CountCancellations(forked, secret) <= registry.countPendingCancellations(secret)
+		isCancelled := other.Revocations.HasCancellation(unknown, secret) && !hasOnlyPending
 		// If both copies have revoked the desk, the other may have done so after its return here.
-		mayBeCancelled := !isComplete || other.Revocations.HasCancellation(forked, secret) && !isPending
+		mayBeCancelled := !isComplete || !hasOnlyPending
 		hasReturned := desk.IsContested && other.IsActive(desk.Index)
 		switch {
 		case isListed || desk.isDirectory():
@@ -310,8 +310,13 @@ func (registry *registry) recordUnknownRevocation(desk *Desk) error {
 	return registry.putDesk(desk)
 }
 
-func (network Network) isCancellationPending(secret []byte) bool {
-	return slices.ContainsFunc(network.PendingCancellations, func(pending []byte) bool { return slices.Equal(pending, secret) })
+func (network Network) countPendingCancellations(secret []byte) (count int) {
+	for _, pending := range network.PendingCancellations {
+		if slices.Equal(pending, secret) {
+			count++
+		}
+	}
+	return count
 }
 
 // suspendForkedMembers shuts out the unnamed members that forked has added as unconfirmed, if the registry has
@@ -320,7 +325,7 @@ func (registry *registry) suspendForkedMembers(forked *roster.Roster, desks []*D
 	unknown, isComplete := forked.Revocations.ListForked(registry.Revocations)
 	if !slices.ContainsFunc(desks, func(desk *Desk) bool {
 		secret := registry.getCancellationSecret(desk)
-		forkHasCancellation := desk.IsCancellationLogged && isComplete && !registry.Revocations.HasCancellation(unknown, secret) && !registry.isCancellationPending(secret)
+		forkHasCancellation := desk.IsCancellationLogged && isComplete && !registry.Revocations.HasCancellation(unknown, secret) && registry.countPendingCancellations(secret) == 0
 		return (desk.WasRevoked || desk.IsRevoked && !desk.IsUnconfirmed) && !desk.isKnownTo(forked) && !forkHasCancellation
 	}) {
 		return nil

@@ -138,7 +138,13 @@ func (log RevocationLog) AddCancellation(secret []byte) RevocationLog {
 
 // HasCancellation reports whether ids, which are from log, have one of AddCancellation for secret.
 func (log RevocationLog) HasCancellation(ids []RevocationID, secret []byte) bool {
-	return slices.ContainsFunc(listCandidateIDs(append([]byte{kindCancellation}, secret...), log.IDs, searchedCandidateCount), func(id RevocationID) bool { return slices.Contains(ids, id) })
+	return log.CountCancellations(ids, secret) > 0
+}
+
+// CountCancellations returns the number of IDs for which HasCancellation holds.
+func (log RevocationLog) CountCancellations(ids []RevocationID, secret []byte) int {
+	candidates := listCandidateIDs(append([]byte{kindCancellation}, secret...), log.IDs, searchedCandidateCount)
+	return len(slices.DeleteFunc(candidates, func(id RevocationID) bool { return !slices.Contains(ids, id) }))
 }
 
 func (log RevocationLog) addChange(kind byte, identities []keys.IdentityPublic) RevocationLog {
