@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -178,6 +179,14 @@ func TestInboxRetractsACancelledTipThatMayHaveACopy(t *testing.T) {
 	f, secret := startSendingTest(t), client.NewSecret()
 	f.activateControl("#use-secret")
 	f.fillField("#secret", string(secret)+" tip_attempt started")
+	f.fillField("#author-text", "a reason")
+	f.proxy.setInterceptor("POST /v1/broadcasts", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		if reason, _ := io.ReadAll(request.Body); len(reason) > 0 {
+			t.Errorf("the retraction of a cancelled tip has the reason %q", reason)
+		}
+		request.Body, request.ContentLength = http.NoBody, 0
+		node.ServeHTTP(writer, request)
+	})
 	f.activateControl("#retract")
 	fillQueue(f.testCtx, t, f.desk)
 	_, err := f.desk.Client.StoreSubmission(f.testCtx, client.Submission{Payload: []byte(conversationTip), Secret: secret})

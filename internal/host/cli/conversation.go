@@ -116,7 +116,12 @@ func (command *retractCommand) Run() error {
 		return receipt, err
 	})
 	switch code := client.GetErrorCode(err); {
-	case err == nil && file.lastRevision == 0 && !file.mayHaveOtherCopy(receipt.ID):
+	case err == nil && file.lastRevision == 0 && !file.namesOtherTip(receipt.ID):
+		if file.countPossibleCopies() > 1 { // No other copy may exist, and the reason would then be published without its tip.
+			file.isCancelled, command.Text = true, nil
+			printRisk("the tip is cancelled; a retraction without the reason is still sent, because another desk may have a copy")
+			break
+		}
 		file.recordRetraction()
 		command.printReceipt(client.Submission{}, receipt)
 		return nil

@@ -217,7 +217,7 @@ func TestRetractionIsNotRecordedAsACorrection(t *testing.T) {
 // mockDesk is a node that has the api_token of all others, and cancels any tip.
 type mockDesk struct {
 	address string
-	// outcome is "stored", "lost" for a stored tip without an answer, or an error code.
+	// outcome is "stored", "lost" for a stored tip without an answer, "stalled" for "stored" after one undecided request, or an error code.
 	outcome         atomic.Value
 	hasTip          atomic.Bool
 	retractionCount atomic.Int32
@@ -235,7 +235,13 @@ func startMockDesk(t *testing.T) *mockDesk {
 			fmt.Fprintf(writer, receipt, "cancelled")
 		case request.Method != http.MethodPost:
 			http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
+		case outcome == "stalled":
+			desk.outcome.Store("stored")
+			http.Error(writer, `{"error":"unavailable"}`, http.StatusServiceUnavailable)
 		case query.Has("kind"):
+			if reason, _ := io.ReadAll(request.Body); len(reason) > 0 {
+				t.Errorf("the retraction of a cancelled tip has the reason %q", reason)
+			}
 			desk.retractionCount.Add(1)
 			fmt.Fprintf(writer, receipt, "pending")
 		case query.Has("lookup") && !desk.hasTip.Load():
@@ -262,7 +268,7 @@ func (desk *mockDesk) runSend(t *testing.T, outcome, secretPath string) (exitCod
 func TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy(t *testing.T) {
 	for attempts, isRetractionExpected := range map[string]bool{
 		"A:stored": false, "A:lost A:stored": false, "A:killed A:stored": false, "A:busy B:stored": false, "A:busy B:lost B:stored": false,
-		"A:lost B:busy": false, "A:lost B:busy A:stored": false,
+		"A:lost A:stalled": false, "A:lost B:busy": false, "A:lost B:busy A:stored": false,
 		"A:lost B:stored": true, "A:killed B:stored": true, "A:lost A:busy B:stored": true, "A:busy A:lost B:stored": true,
 		"A:lost B:lost B:stored": true, "A:lost B:lost": true,
 	} {
@@ -276,7 +282,7 @@ func TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy(t *testing.T)
 				desks[name].hasTip.Store(true)
 			}
 		}
-		Run([]string{"retract", "--timeout", "0s", "--secret-file", path})
+		Run([]string{"retract", "--timeout", "0s", "--secret-file", path, "a reason"})
 		if isSent := desks["A"].retractionCount.Load()+desks["B"].retractionCount.Load() > 0; isSent != isRetractionExpected {
 			t.Errorf("after %s, a retraction follows the cancellation: %t; expected %t", attempts, isSent, isRetractionExpected)
 		}

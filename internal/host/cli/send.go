@@ -114,7 +114,9 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 		err = file.checkTip(storeCtx, nodeClient)
 	}
 	if err == nil {
-		file.startTipAttempt(storeCtx, nodeClient, &submission)
+		err = file.startTipAttempt(storeCtx, nodeClient, &submission)
+	}
+	if err == nil {
 		receipt, err = command.storeSubmission(storeCtx, nodeClient, submission, listPayloadRisks(submission.Payload, text))
 	}
 	isEnded := file.isRetracted && submission.IsLookup && (submission.Kind != "" || file.tipID == "") // A tip with an ID may have been delivered.

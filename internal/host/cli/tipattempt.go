@@ -19,20 +19,17 @@ func (file secretFile) countPossibleCopies() int {
 	return 1 + strings.Count(file.content, attemptStartedLabel) - strings.Count(file.content, attemptRefusedLabel)
 }
 
-// startTipAttempt counts submission, or makes it a lookup if the node has it from an earlier attempt.
-func (file *secretFile) startTipAttempt(ctx context.Context, nodeClient *client.Client, submission *client.Submission) {
+// startTipAttempt counts submission, or makes it a lookup if the node has it from an earlier attempt. It fails unless the node decides that.
+func (file *secretFile) startTipAttempt(ctx context.Context, nodeClient *client.Client, submission *client.Submission) error {
 	if file.isNew || file.path == "" || submission.Kind != "" || submission.IsLookup {
-		return
+		return nil
 	}
-	lookup := *submission
-	lookup.IsLookup = true
-	ctx, cancel := context.WithTimeout(ctx, tipCheckTimeout)
-	defer cancel()
-	if _, err := nodeClient.Submit(ctx, lookup, 0); err == nil {
-		submission.IsLookup = true
-	} else {
-		file.isAttemptCounted = file.appendAttemptLine(attemptStartedLabel)
+	submission.IsLookup = true
+	if _, err := nodeClient.StoreSubmission(ctx, *submission); client.GetErrorCode(err) != client.CodeOutcomeUnknown {
+		return err
 	}
+	submission.IsLookup, file.isAttemptCounted = false, file.appendAttemptLine(attemptStartedLabel)
+	return nil
 }
 
 // finishTipAttempt takes a refused attempt out of the count. A removable file is gone, or in use by another command.
@@ -51,7 +48,7 @@ func (file secretFile) appendAttemptLine(line string) (isAppended bool) {
 	return err == nil
 }
 
-// mayHaveOtherCopy reports whether a repeat at another desk may have stored a tip with the secret that is not the one with id.
-func (file secretFile) mayHaveOtherCopy(id string) bool {
-	return file.countPossibleCopies() > 1 || strings.Contains(strings.ReplaceAll(file.content, "tip_id "+id, ""), "tip_id ")
+// namesOtherTip reports whether a repeat at another desk has stored a tip with the secret that is not the one with id.
+func (file secretFile) namesOtherTip(id string) bool {
+	return strings.Contains(strings.ReplaceAll(file.content, "tip_id "+id, ""), "tip_id ")
 }

@@ -139,12 +139,14 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   controls.disabled = true;
   setState('saving', 'Saving. Keep this page open.');
   outcome.scrollIntoView({ block: 'nearest' });
-  let receipt, submission, known, cancelledID, hasSuccessors, wasUnanswered;
+  let receipt, submission, known, cancelledID, hasSuccessors, wasUnanswered, omitsReason;
   try {
     known = counts && await mergeCounts(secret, counts);
     // A retraction would publish a tip that has not left. Only a correction or a copy, which another desk may have sent, still needs it.
     if (query.kind === 'retraction') ({ cancelledID, hasSuccessors, wasUnanswered } = await cancelUnsentTip(secret));
-    if (cancelledID && !known.lastRevision && !counts.mayHaveCopies && counts.tipIDs.every((tipID) => tipID === cancelledID)) {
+    // A copy that is only possible gets a retraction without the reason, which would otherwise be published without its tip.
+    omitsReason = cancelledID && !known.lastRevision && counts.tipIDs.every((tipID) => tipID === cancelledID);
+    if (omitsReason && !counts.mayHaveCopies) {
       setState('cancelled', 'The tip had not left this desk, and is erased. Neither it nor the retraction is sent.');
       if (isInDialog()) clearField(id);
       return false;
@@ -153,7 +155,7 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
       setState('refused', 'Not sent. This computer has no tip with this secret. The tip may be cancelled, or the secret may be mistyped or that of a question. If the tip has been published, send again.');
       return false;
     }
-    submission = new Submission(text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision } });
+    submission = new Submission(omitsReason ? '' : text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision } });
     receipt = await submission.storeTip(() => {});
   } catch (error) {
     setState('refused', `Not sent. ${describeInputError(error, {
@@ -170,6 +172,7 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
   }
   const notes = [
     cancelledID ? ' The tip had not left this desk, and is erased.' : receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
+    omitsReason && ' The retraction is sent without its reason, for a copy that another desk may have.',
     hasSuccessors && ' Warning: the tip may not have left this desk, but its corrections or later tips of its channel need it. It will be published with its retraction unless you cancel all of them, the latest first.',
     receipt.linked_count && receipt.remaining !== null && query.kind !== 'retraction'
       && ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.`,
