@@ -8,12 +8,6 @@ From reading, unless a run is named:
 
 - With syncs of 50 ms on a loaded machine, one observer of the ports named 6 or 7 of 16 senders at best, against 4 by chance. Desks with one core were not measured.
 
-## From the independent tests after fcd22ce9
-
-From reading, unless a run is named:
-
-- `late-after-overload` among 1,000 peers had 128 tips over the drain limit in one run, probably after deferrals.
-
 ## From the independent tests of the fixes after 3a421ae9
 
 From reading, unless a run is named:

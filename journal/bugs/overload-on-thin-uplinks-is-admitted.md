@@ -62,6 +62,9 @@ Among 1,000 peers, a quarter of each uplink for history, without those requests,
 Among 1,000 peers the uplinks are full without any lag, so no node throttles. All 44 late tips of seed 11 were [reported by a returning sender](late-report-outruns-catch-up.md) to such a desk, as were all 305 of two earlier runs.
 No run on real processes has shown the bug or the fixes. Left to try: relays report full uplinks in their probe replies, so that all nodes throttle alike.
 
+One earlier run among 1,000 peers had 128 tips pending for longer than the drain limit. That did not recur with seeds 4 and 5, in which every such wait was a deferral that its sender announced after an outage.
+Those runs ended with 1,479 and 1,757 tips still deferred, and had 2 late tips each, and 40,648 and 43,776 late deliveries of history. The earlier run was not traced.
+
 **Cost.** Each node has its own estimate, so one that has just started admits more than the others until it sees the backlog. After the overload, 1,384 of 4,702 submissions were refused, instead of 314.
 Under load, a desk that submits faster than it can send gets a busy answer after 5 s. In one run of `peak.toml` with 1,000 peers at 60 tips/s, that refused 32 of 3,495 submissions instead of none,
 and the p99 from submission to delivery fell from 49 to 18 s.
