@@ -17,7 +17,7 @@ It also took the revision of a cancelled retraction for that of a correction, an
 
 **Left open by those fixes.** The file knew of a copy at another desk only by its ID. An independent test repeated a `send` with an unknown outcome at a second desk, and retracted there.
 That cancelled only the repeat, and the first desk published its copy without a status. The file now counts the attempts that may have stored a copy, and the inbox reads that count too.
-A repeat first asks its desk for the earlier attempt, and otherwise adds itself before it submits. A refusal takes it out again. An attempt that had an unknown outcome but stored nothing costs a needless retraction, so such a retraction omits its reason.
+A repeat first asks its desk for the earlier attempt, and otherwise adds itself before it submits. A refusal takes it out again. An attempt that had an unknown outcome but stored nothing costs a needless retraction, so such a retraction omits its reason, and the file records that for a repeat.
 The first version knew a desk by a digest of its token, and never removed its mark. A second test showed a missed copy at desks with one token, and a needless retraction after a refusal. The next version took a slow lookup for an absent tip.
 That test also found that a repeat of `send` published a cancelled tip whose file had no ID. It is now refused (`TestRepeatOfSendPublishesNoCancelledTip`).
 The tests are `TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy` and `TestInboxRetractsACancelledTipThatMayHaveACopy`.

@@ -102,6 +102,10 @@ func (command *retractCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if strings.Contains(file.content, omittedReasonLabel) && command.Text != nil {
+		command.Text = nil
+		printRisk(fmt.Sprintf("the reason is not sent, because %s has the line %q", file.path, omittedReasonLabel))
+	}
 	var wasUnanswered bool
 	receipt, err := command.repeatCancellation(max(command.Timeout, minStoreTimeout), func(ctx context.Context, nodeClient *client.Client) (client.Receipt, error) {
 		receipt, err := file.cancelTip(ctx, nodeClient)
@@ -119,6 +123,7 @@ func (command *retractCommand) Run() error {
 	case err == nil && file.lastRevision == 0 && !file.namesOtherTip(receipt.ID):
 		if file.countPossibleCopies() > 1 { // No other copy may exist, and the reason would then be published without its tip.
 			file.isCancelled, command.Text = true, nil
+			file.appendAttemptLine(omittedReasonLabel)
 			printRisk("the tip is cancelled; a retraction without the reason is still sent, because another desk may have a copy")
 			break
 		}

@@ -214,7 +214,7 @@ func TestRetractionIsNotRecordedAsACorrection(t *testing.T) {
 	}
 }
 
-// mockDesk is a node that has the api_token of all others, and cancels any tip.
+// mockDesk is a node that has the api_token of all others, and cancels any tip until it has had a retraction.
 type mockDesk struct {
 	address string
 	// outcome is "stored", "lost" for a stored tip without an answer, "stalled" for "stored" after one undecided request, or an error code.
@@ -231,7 +231,7 @@ func startMockDesk(t *testing.T) *mockDesk {
 		switch {
 		case request.URL.Path == "/v1/status":
 			_, _ = io.WriteString(writer, `{"member_count":5}`)
-		case request.Method == http.MethodDelete:
+		case request.Method == http.MethodDelete && desk.retractionCount.Load() == 0:
 			fmt.Fprintf(writer, receipt, "cancelled")
 		case request.Method != http.MethodPost:
 			http.Error(writer, `{"error":"not_found"}`, http.StatusNotFound)
@@ -282,7 +282,11 @@ func TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy(t *testing.T)
 				desks[name].hasTip.Store(true)
 			}
 		}
-		Run([]string{"retract", "--timeout", "0s", "--secret-file", path, "a reason"})
+		for range 2 { // A repeat must be the same broadcast.
+			if Run([]string{"retract", "--timeout", "0s", "--idempotency-key", "key", "--secret-file", path, "a reason"}) != exitPending {
+				break
+			}
+		}
 		if isSent := desks["A"].retractionCount.Load()+desks["B"].retractionCount.Load() > 0; isSent != isRetractionExpected {
 			t.Errorf("after %s, a retraction follows the cancellation: %t; expected %t", attempts, isSent, isRetractionExpected)
 		}

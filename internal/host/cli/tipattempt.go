@@ -15,6 +15,9 @@ import (
 // The lines of a secret's file that raise and lower that count.
 const attemptStartedLabel, attemptRefusedLabel = "tip_attempt started", "tip_attempt refused"
 
+// omittedReasonLabel makes the repeat of a retraction for a possible copy the same broadcast.
+const omittedReasonLabel = "retraction_reason omitted"
+
 func (file secretFile) countPossibleCopies() int {
 	return 1 + strings.Count(file.content, attemptStartedLabel) - strings.Count(file.content, attemptRefusedLabel)
 }
@@ -43,7 +46,7 @@ func (file secretFile) finishTipAttempt(submission client.Submission, submission
 func (file secretFile) appendAttemptLine(line string) (isAppended bool) {
 	err := file.appendLines("\n" + line + "\n")
 	if err != nil {
-		printRisk(fmt.Sprintf("the secret's file does not record this attempt to send the tip: %v", err))
+		printRisk(fmt.Sprintf("the secret's file does not record this attempt: %v", err))
 	}
 	return err == nil
 }
