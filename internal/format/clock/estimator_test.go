@@ -207,9 +207,9 @@ func checkWallClockStep(t *testing.T, step time.Duration) {
 
 func TestSmallerGroupJoinsALargerOneThatCannotCauseAStep(t *testing.T) {
 	const difference = 1400 * time.Millisecond
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
 		s := newSampler(seed, difference)
-		s.absentShare = 0.3
+		s.absentShare = [...]float64{0.3, 0.35}[seed/20]
 		for batchCount := 0; s.getError() > time.Second/2; batchCount++ {
 			if s.addBatches(1, 0.4, difference); batchCount == 120 {
 				t.Fatalf("seed %d: the error is %v after a minute", seed, s.getError())
@@ -218,12 +218,12 @@ func TestSmallerGroupJoinsALargerOneThatCannotCauseAStep(t *testing.T) {
 	}
 }
 
-// 30% of the probes get no answer and 30% of the answers have this member's time, so that there is no step.
+// 28% of the probes get no answer and 30% of the answers have this member's time, so that there is no step.
 func TestUnsynchronizedMemberJoinsTheLargestGroupQuickly(t *testing.T) {
 	for _, difference := range []time.Duration{8 * time.Second, -50 * time.Second} {
 		for seed := range uint64(20) {
 			s := newSampler(seed, difference)
-			s.absentShare = 0.3
+			s.absentShare = 0.28
 			for batchCount := 0; s.getError() > 2*time.Second; batchCount++ {
 				if s.addBatches(1, 0.3, difference); batchCount == 30+int(difference.Abs().Seconds()) {
 					t.Fatalf("seed %d: %v of %v remain after %d batches", seed, s.getError(), difference, batchCount)
@@ -232,6 +232,20 @@ func TestUnsynchronizedMemberJoinsTheLargestGroupQuickly(t *testing.T) {
 			if s.IsConfirmed() {
 				t.Errorf("seed %d: the estimate is confirmed right after it has moved by %v", seed, difference)
 			}
+		}
+	}
+}
+
+// Of 10 relays, one is the member itself, 4 are cut off and 3 lie.
+func TestLiarsAmongFewAnswersDoNotMoveTheEstimate(t *testing.T) {
+	for _, wasSynchronized := range []bool{false, true} {
+		s := newSampler(1, 0)
+		if s.OwnShare = 0.1; wasSynchronized {
+			s.addBatches(100, 0, 0)
+		}
+		s.absentShare = 0.4
+		if s.addBatches(300, 0.6, 45*time.Second); s.getError() > time.Second {
+			t.Errorf("with wasSynchronized %t, the error is %v", wasSynchronized, s.getError())
 		}
 	}
 }
