@@ -22,7 +22,8 @@ That needs a majority, and answers from other members to 70% of the probes. A sy
 Becoming synchronized still takes over half of the probes, and a node neither signs nor mixes before that.
 
 **Wrong guess.** That liars gain nothing from a longer distance, so the first fix (a2bfab8f) had no condition on the answers. An independent test of it cut off 4 of 10 relays, which made 3 liars most of the samples on the larger side.
-They dragged its honest nodes away, and 7 of 100 runs answered tips late after the partition. None does now, as before that fix.
+They dragged its honest nodes away, and 7 of 100 runs answered tips late after the partition. On real processes, all relays then kept a time that was about a minute ahead.
+Now no simulated run of 100 fails, as before that fix, and none of 7 real ones.
 
 **What remains.** If about 30% of the relays are down, the rest converge as slowly as before, or never. With 5 of 16 down and clocks up to 15 s off, 6 of 60 runs have a violation and 2 never recover, against 23 and 4 before.
 A node cannot tell that from the partition above. [Groups that are over a minute apart](late-roster-splits-network-time.md) do not merge either.
