@@ -2,7 +2,7 @@
 
 **Found by** the design of [the count of unseen rosters](unseen-roster-hides-loss.md), which causes it.
 
-**Symptom.** Two readers join or get a new key after the backup of a single directory. Its host is lost while a later roster is pending. After `recover` and `appoint`, every desk has a gap, although nothing is missing.
+**Symptom.** After the backup of a single directory, the members that join as readers, get a new key or stop relaying are about as many as the remaining relays. Its host is lost while a later roster is pending. After `recover` and `appoint`, every desk has a gap, although nothing is missing.
 
 **Cause.** The restored host never sees the roster that was in force, and those members may have relayed in it with an earlier key.
 

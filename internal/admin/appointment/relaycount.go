@@ -68,6 +68,9 @@ func countRelaysBefore(next, earlier *roster.Roster) int {
 			count++
 		}
 	}
+	if next.Serial-earlier.Serial <= roster.RestorationSerialGap {
+		return count // No host was lost in between.
+	}
 	return GetUnseenCount(count)
 }
 
