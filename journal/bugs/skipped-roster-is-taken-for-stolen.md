@@ -8,4 +8,6 @@
 
 **Fix.** Such a roster is merged as a fork, unless the operator has declared a key stolen or passes `--undo`.
 
+At first that merge itself counted as an adoption, so a second one adopted the old roster and undid a later `set`. An independent test found that.
+
 **Test.** `TestMergeAfterAPlainRotationUndoesNoRoster`.

@@ -346,8 +346,10 @@ func TestMergeAfterAPlainRotationUndoesNoRoster(t *testing.T) {
 	checkNoError(t, err)
 	restored.unknownSerials.Store(&roster.SerialRange{Start: held.Serial, End: network.MinSerial})
 	restored.publishRoster()
-	if recovery := restored.recoverFrom(f); !recovery.IsFork || recovery.IsDirectoryShutOut {
-		t.Errorf("the recovery is %+v; expected a merge", recovery)
+	for range 2 {
+		if recovery := restored.recoverFrom(f); !recovery.IsFork || recovery.IsDirectoryShutOut {
+			t.Errorf("the recovery is %+v; expected a merge", recovery)
+		}
 	}
 	_, err = restored.Readmit(nil)
 	checkNoError(t, err)

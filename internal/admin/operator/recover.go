@@ -152,8 +152,7 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		return recovery, err
 	}
 	forked, skipped := operator.forkedRoster.Swap(nil), operator.skippedRoster.Swap(nil)
-	// A plain rotation of the signing key also skips serials, and leaves no recovery to repeat.
-	if network := operator.loadedNetwork.Load(); skipped != nil && !isUndo && !network.Readmission.IsAdopted && !network.IsRetiredKeyStolen {
+	if skipped != nil && !isUndo && !operator.loadedNetwork.Load().hasRecoveryToRepeat() {
 		forked = skipped
 	}
 	if forked != nil {
@@ -198,6 +197,11 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		return err
 	})
 	return recovery, err
+}
+
+// hasRecoveryToRepeat is false after a plain rotation of the signing key, which skips serials too.
+func (network Network) hasRecoveryToRepeat() bool {
+	return network.Readmission.IsAdopted || network.IsRetiredKeyStolen
 }
 
 // cancelAllInvitations covers a change that the chain lists and no roster shows.

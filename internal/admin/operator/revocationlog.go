@@ -169,7 +169,7 @@ func (operator *Operator) recoverFromFork(forked, newest *roster.Roster, isUndo 
 			return err
 		}
 		// The relays and the directories may all be those of forked, which refuse this registry's rosters.
-		registry.Readmission = Readmission{Serial: registry.Serial, IsAdopted: recovery.IsFork}
+		registry.Readmission = Readmission{Serial: registry.Serial, IsAdopted: recovery.IsFork && registry.hasRecoveryToRepeat()}
 		registry.Listing.markRecovered()
 		recovery.LastSerial = registry.Serial
 		listedKey := forked.Member(directoryIndex).Keys.Identity
