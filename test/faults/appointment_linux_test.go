@@ -16,7 +16,8 @@ func TestAppointmentRecordsALossUnderAnotherRoster(t *testing.T) {
 			backup, serial := network.BackUpState(), getSerial(lost[0])
 			network.CutOff(survivors...)
 			network.BlockJoinService(survivors)
-			network.Operator.CheckRefusal("exit status 1", "operator", "revoke", survivors[0].Name, survivors[1].Name)
+			// The command succeeds if it outlasts the activation, from which on this side is a majority.
+			network.Log(network.Operator.TryRun("operator", "revoke", survivors[0].Name, survivors[1].Name))
 			waitForLaterSerial(lost[0], serial)
 			acceptAndLoseTip(lost)
 			recoverWithGap(survivors, backup)
