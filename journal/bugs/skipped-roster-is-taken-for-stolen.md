@@ -9,5 +9,6 @@
 **Fix.** Such a roster is merged as a fork, unless the operator has declared a key stolen or passes `--undo`.
 
 At first that merge itself counted as an adoption, so a second one adopted the old roster and undid a later `set`. An independent test found that.
+It also merged a thief's roster if the previous release had made the undo, so serials which that release has skipped keep the old rule (`TestUndoOfThePreviousReleaseIsRepeated`).
 
 **Test.** `TestMergeAfterAPlainRotationUndoesNoRoster`.

@@ -358,3 +358,24 @@ func TestMergeAfterAPlainRotationUndoesNoRoster(t *testing.T) {
 		t.Errorf("the revoked desk is active: %t, and the added one: %t", merged.IsActive(1), merged.IsActive(5))
 	}
 }
+
+// The previous release stores no sign of its undo, whose roster has no list of revocations.
+func TestUndoOfThePreviousReleaseIsRepeated(t *testing.T) {
+	f := newFixture(t)
+	restored := f.restoreBackup()
+	stolen := f.publishChange()
+	_, err := restored.Recover(false)
+	checkNoError(t, errors.Join(err, restored.RotateSigningKey(f.GetOperatorKeyFile())))
+	header := restored.publishRoster().Header
+	header.Revocations, header.UnknownSerials = roster.RevocationLog{}, roster.SerialRange{Start: stolen.Serial, End: header.Serial}
+	checkNoError(t, restored.update(func(registry *registry) error {
+		members, err := registry.listMembers()
+		undoing, signErr := registry.getSigner().Sign(header, members)
+		checkNoError(t, errors.Join(err, signErr))
+		registry.RosterDigest = digestRoster(undoing)
+		return restored.writeRoster(undoing)
+	}))
+	if recovery := restored.recoverFrom(f); recovery.IsFork || recovery.IsAdopted || restored.publishRoster().IsActive(5) {
+		t.Errorf("the recovery is %+v; expected an undo that shuts the thief's member out", recovery)
+	}
+}

@@ -152,7 +152,7 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 		return recovery, err
 	}
 	forked, skipped := operator.forkedRoster.Swap(nil), operator.skippedRoster.Swap(nil)
-	if skipped != nil && !isUndo && !operator.loadedNetwork.Load().hasRecoveryToRepeat() {
+	if skipped != nil && !isUndo && operator.loadedNetwork.Load().isSkippedByPlainRotation(skipped, newest) {
 		forked = skipped
 	}
 	if forked != nil {
@@ -202,6 +202,11 @@ func (operator *Operator) Recover(isUndo bool) (recovery Recovery, err error) {
 // hasRecoveryToRepeat is false after a plain rotation of the signing key, which skips serials too.
 func (network Network) hasRecoveryToRepeat() bool {
 	return network.Readmission.IsAdopted || network.IsRetiredKeyStolen
+}
+
+// isSkippedByPlainRotation is false if an earlier release may have skipped that serial, because it stores no sign of an undo. newest may be nil.
+func (network Network) isSkippedByPlainRotation(skipped, newest *roster.Roster) bool {
+	return !network.hasRecoveryToRepeat() && newest != nil && newest.Revocations.IsPresent && !network.isStolen(skipped)
 }
 
 // cancelAllInvitations covers a change that the chain lists and no roster shows.
