@@ -218,14 +218,14 @@ func TestSmallerGroupJoinsALargerOneThatCannotCauseAStep(t *testing.T) {
 	}
 }
 
-// 28% of the probes get no answer and 30% of the answers have this member's time, so that there is no step.
+// 28% of the probes get no answer and 30% of the answers are even further off than this member, so that there is no step.
 func TestUnsynchronizedMemberJoinsTheLargestGroupQuickly(t *testing.T) {
 	for _, difference := range []time.Duration{8 * time.Second, -50 * time.Second} {
 		for seed := range uint64(20) {
 			s := newSampler(seed, difference)
 			s.absentShare = 0.28
 			for batchCount := 0; s.getError() > 2*time.Second; batchCount++ {
-				if s.addBatches(1, 0.3, difference); batchCount == 30+int(difference.Abs().Seconds()) {
+				if s.addBatches(1, 0.3, 2*difference); batchCount == 30+int(difference.Abs().Seconds()) {
 					t.Fatalf("seed %d: %v of %v remain after %d batches", seed, s.getError(), difference, batchCount)
 				}
 			}
@@ -246,6 +246,19 @@ func TestLiarsAmongFewAnswersDoNotMoveTheEstimate(t *testing.T) {
 		s.absentShare = 0.4
 		if s.addBatches(300, 0.6, 45*time.Second); s.getError() > time.Second {
 			t.Errorf("with wasSynchronized %t, the error is %v", wasSynchronized, s.getError())
+		}
+	}
+}
+
+// Of 20 relays, one is the member itself, 4 are cut off and 7 lie. The liars have half of many windows by chance.
+func TestLiarsDoNotMoveAnUnsynchronizedEstimateThatManyShare(t *testing.T) {
+	for seed := range uint64(50) {
+		s := newSampler(seed, 0)
+		s.OwnShare, s.absentShare = 0.05, 0.2
+		for range 200 {
+			if s.addBatches(1, 7.0/15, 45*time.Second); s.getError() > time.Second {
+				t.Fatalf("seed %d: the error is %v", seed, s.getError())
+			}
 		}
 	}
 }
