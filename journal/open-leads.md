@@ -14,6 +14,15 @@ From reading, unless a run is named:
 
 - The margin of `appoint` for samples of 128 relays has not run on processes.
 
+## From the last independent test of the clients
+
+From reading:
+
+- A neighbor may be able to time the node's work for the polls of `send`, which come every 200 ms until the acceptance.
+- After a rollback of its node, `forward` may post an earlier correction than the one that the webhook has.
+- The inbox ignores the line `retraction_reason omitted` in a secret's file. At a desk that lacks the first retraction, it asks once and then publishes a typed reason.
+- `retract` reads the secret's file once. It may miss the copy of a `send` at a second desk that starts while it waits for its node.
+
 ## From random schedules
 
 - Seed 91000400 awaits a deferral of hours under flooding colluders, and its process was killed on a machine with 32 GiB. Its live heap grew steadily, probably with the simulated logs.
