@@ -691,7 +691,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Liars near the fault bound gave new relays a needless gap](spaced-liars-outvote-new-relays.md)
 - [Late bitmaps made the queued tips of a channel fail](split-bitmaps-fail-queued-tips.md)
 - [Split rounds kept revealing a channel's sender after its budget was spent](split-rounds-expose-queued-tips.md)
-- [Partly open: clocks that differ by seconds can delay a cold start](spread-clocks-delay-cold-start.md)
+- [Open: clocks that differ by seconds can delay a cold start](spread-clocks-delay-cold-start.md)
 - [A dead directory's last bitmap stopped senders for a day](stale-bitmap-stops-senders.md)
 - [In a quiet network, a crash could end channels without a cause](stale-checkpoint-ends-channel.md)
 - [A late verdict declined offers that honest neighbors had made since](stale-decline-loses-tip.md)

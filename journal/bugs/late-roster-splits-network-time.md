@@ -15,7 +15,7 @@ With the simulator's seeds 1 to 200, 11 runs failed before and none after.
 `TestSmallerGroupJoinsHalfOfTheRelays` is expected to fail.
 
 Following the larger group at any distance was built, and passes that test. But with 3 of 7 relays a week ahead and one down, 83 of 300 members were then over an hour off within a minute, and a wrong date expires tips.
-`TestLargeMinorityOfWrongClocksCausesNoStep` and `TestAbsentMembersAddNoWeightToWrongClocks` fail with it, so the estimate follows that group only within 10 s, or [within a minute](spread-clocks-delay-cold-start.md) while it is not synchronized and most relays answer.
+`TestLargeMinorityOfWrongClocksCausesNoStep` and `TestAbsentMembersAddNoWeightToWrongClocks` fail with it, so the estimate follows that group [only within 10 s](spread-clocks-delay-cold-start.md).
 
 No rule merges every split. Let two groups have a third of the relays each, while the last third is silent. To either group, that looks like a run in which the other group lies and the silent ones are honest but late.
 A rule that moves one group in the first run would let liars within the fault bound choose the time in the second.

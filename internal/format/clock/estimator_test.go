@@ -218,24 +218,6 @@ func TestSmallerGroupJoinsALargerOneThatCannotCauseAStep(t *testing.T) {
 	}
 }
 
-// 28% of the probes get no answer and 30% of the answers are even further off than this member, so that there is no step.
-func TestUnsynchronizedMemberJoinsTheLargestGroupQuickly(t *testing.T) {
-	for _, difference := range []time.Duration{8 * time.Second, -50 * time.Second} {
-		for seed := range uint64(20) {
-			s := newSampler(seed, difference)
-			s.absentShare = 0.28
-			for batchCount := 0; s.getError() > 2*time.Second; batchCount++ {
-				if s.addBatches(1, 0.3, 2*difference); batchCount == 30+int(difference.Abs().Seconds()) {
-					t.Fatalf("seed %d: %v of %v remain after %d batches", seed, s.getError(), difference, batchCount)
-				}
-			}
-			if s.IsConfirmed() {
-				t.Errorf("seed %d: the estimate is confirmed right after it has moved by %v", seed, difference)
-			}
-		}
-	}
-}
-
 // Of 10 relays, one is the member itself, 4 are cut off and 3 lie.
 func TestLiarsAmongFewAnswersDoNotMoveTheEstimate(t *testing.T) {
 	for _, wasSynchronized := range []bool{false, true} {
