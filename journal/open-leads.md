@@ -13,6 +13,9 @@ From reading, unless a run is named:
 From reading, unless a run is named:
 
 - The margin of `appoint` for samples of 128 relays has not run on processes.
+- An interrupted `appoint` that is never repeated may give a needless gap at a much later one. The service warns `epoch_unknown` meanwhile.
+- A contested desk that has lost its index blocks an import after `readmit --all`. That command prints its name, by which it can be readmitted.
+- A second restoration before any `appoint` may hide a loss under the first lost host's roster, if the host between them left no gap of serials.
 
 ## From the last independent test of the clients
 

@@ -2,7 +2,7 @@
 
 **Found by** the design of [the count of unseen rosters](unseen-roster-hides-loss.md), which causes it.
 
-**Symptom.** After the backup of a single directory, the members that join as readers, get a new key or stop relaying are about as many as the remaining relays. Its host is lost while a later roster is pending. After `recover` and `appoint`, every desk has a gap, although nothing is missing.
+**Symptom.** Two readers join or get a new key after the backup of a single directory. Its host is lost while a later roster is pending. After `recover` and `appoint`, every desk has a gap, although nothing is missing.
 
 **Cause.** The restored host never sees the roster that was in force, and those members may have relayed in it with an earlier key.
 
@@ -11,4 +11,8 @@ The relays have the missing roster, but no request gives it to `appoint`. That n
 
 **Second form.** Above 128 relays, `appoint` asks only a sample, which cannot show that all but two have run. Asking all would rarely help, because a tenth of a large network is offline.
 
-**Test.** `TestReadersThatJoinedSinceTheBackupCountAsNoRelays` is expected to fail.
+**Third form,** from an independent test. Two relays that were revoked since the backup give the same gap.
+
+**Failed attempt.** Requiring only half of the possible relays if the skipped serials are too few for a restoration ended that gap. It was reverted, because a restored service that is cut off skips no serials, so a loss could have had no gap.
+
+**Tests.** `TestReadersThatJoinedSinceTheBackupCountAsNoRelays` and `TestRelaysThatWereRevokedSinceTheBackupCauseNoGap` are expected to fail.

@@ -60,7 +60,7 @@ func TestHalfOfASampleRulesOutNoLoss(t *testing.T) {
 	}
 }
 
-// The earlier roster has 7 relays and 4 readers. The roster of a lost host can have only 4 relays, so at most 2 possible ones may be missing.
+// The earlier roster has 7 relays and 4 readers. An unknown roster can have only 4 relays, so at most 2 possible ones may be missing.
 func TestUnknownRosterMayListEachMemberWithANewKey(t *testing.T) {
 	network := rostertest.NewNetwork(t, 11, func(_ *roster.Parameters, members []roster.Member) {
 		for index := range members[7:] {
@@ -73,37 +73,32 @@ func TestUnknownRosterMayListEachMemberWithANewKey(t *testing.T) {
 		}
 	}
 	for name, test := range map[string]struct {
-		skippedCount  uint64
-		edit          func([]roster.Member) []roster.Member
-		expectedCount int
+		skippedCount         uint64
+		edit                 func([]roster.Member) []roster.Member
+		expectedRunningCount int
 	}{
-		"no roster is unknown":      {0, addMember(true), 7},
-		"a restoration":             {roster.RestorationSerialGap, addMember(true), 2 * 5},
-		"a restoration and more":    {roster.RestorationSerialGap + 1, addMember(true), 2 * 6},
-		"a member joins and leaves": {1, addMember(true), 8},
-		"a reader joins":            {1, addMember(false), 8},
+		"no roster is unknown":      {0, addMember(true), 4},
+		"a restoration":             {roster.RestorationSerialGap, addMember(true), 5},
+		"a member joins and leaves": {1, addMember(true), 6},
+		"a reader joins":            {1, addMember(false), 6},
 		"a reader gets a new key": {1, func(members []roster.Member) []roster.Member {
 			members[7].Keys.Identity = keys.IdentityPublic{1}
 			return members
-		}, 8},
+		}, 6},
 		"the readers are revoked": {1, func(members []roster.Member) []roster.Member {
 			for index := range members[7:] {
 				members[7+index].IsRevoked = true
 			}
 			return members
-		}, 7},
-		"two relays are revoked": {1, func(members []roster.Member) []roster.Member {
-			members[5], members[6] = roster.Member{Keys: members[5].Keys, IsRevoked: true}, roster.Member{Keys: members[6].Keys, IsRevoked: true}
-			return members
-		}, 7},
+		}, 5},
 	} {
 		next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
 			header.Serial, header.ActivationRound = network.Roster.Serial+1+test.skippedCount, network.Roster.ActivationRound+100
 			return test.edit(members)
 		})
 		appointment := Appointment{Roster: next, RelayCounts: RelayCounts{}.Add([]*roster.Roster{next, network.Roster})}
-		if count := appointment.findMaxRelayCount(chain.Header{Time: next.GetActivation() - 1}); count != test.expectedCount {
-			t.Errorf("%s: half of %d relays must have run; expected %d", name, count, test.expectedCount)
+		if count := (appointment.findMaxRelayCount(chain.Header{Time: next.GetActivation() - 1}) + 1) / 2; count != test.expectedRunningCount {
+			t.Errorf("%s: %d relays must have run; expected %d", name, count, test.expectedRunningCount)
 		}
 	}
 }
@@ -122,7 +117,7 @@ func TestReadersThatJoinedSinceTheBackupCountAsNoRelays(t *testing.T) {
 	network := rostertest.NewNetwork(t, 5, nil)
 	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
 		header.Serial, header.ActivationRound = network.Roster.Serial+2, network.Roster.ActivationRound+100
-		for index := range byte(4) {
+		for index := range byte(2) {
 			members = append(members, roster.Member{Keys: keys.MemberPublic{Identity: keys.IdentityPublic{index}}})
 		}
 		return members
@@ -130,6 +125,21 @@ func TestReadersThatJoinedSinceTheBackupCountAsNoRelays(t *testing.T) {
 	var violation error
 	relayCount := RelayCounts{}.Add([]*roster.Roster{next, network.Roster}).FindMaxSince(next.GetActivation() - 1)
 	if !newFollowerSurvey(next, 5, 4).hasHalfFollowedSince(0, relayCount) {
+		violation = errors.New("no loss is ruled out, although all relays but the operator's node have run")
+	}
+	knownbug.ExpectFailure(t, "new-readers-cause-a-gap", violation)
+}
+
+func TestRelaysThatWereRevokedSinceTheBackupCauseNoGap(t *testing.T) {
+	network := rostertest.NewNetwork(t, 8, nil)
+	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.Serial, header.ActivationRound = network.Roster.Serial+2, network.Roster.ActivationRound+100
+		members[6], members[7] = roster.Member{Keys: members[6].Keys, IsRevoked: true}, roster.Member{Keys: members[7].Keys, IsRevoked: true}
+		return members
+	})
+	var violation error
+	relayCount := RelayCounts{}.Add([]*roster.Roster{next, network.Roster}).FindMaxSince(next.GetActivation() - 1)
+	if !newFollowerSurvey(next, 6, 5).hasHalfFollowedSince(0, relayCount) {
 		violation = errors.New("no loss is ruled out, although all relays but the operator's node have run")
 	}
 	knownbug.ExpectFailure(t, "new-readers-cause-a-gap", violation)

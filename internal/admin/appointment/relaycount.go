@@ -68,9 +68,6 @@ func countRelaysBefore(next, earlier *roster.Roster) int {
 			count++
 		}
 	}
-	if next.Serial-earlier.Serial <= roster.RestorationSerialGap {
-		return count // No host was lost in between.
-	}
 	return GetUnseenCount(count)
 }
 

@@ -58,7 +58,9 @@ func TestAdoptedRosterThatTheNodeNeverStoresProlongsNoRelayCount(t *testing.T) {
 	checkNoError(t, err)
 	network, err := restored.ReadNetwork()
 	checkNoError(t, err)
-	expected := appointment.RelayCounts{{Count: 6, Until: adopted.GetActivation()}, {Count: appointment.GetUnseenCount(4), Until: next.GetActivation()}}
+	expected := appointment.RelayCounts{
+		{Count: appointment.GetUnseenCount(6), Until: adopted.GetActivation()}, {Count: appointment.GetUnseenCount(4), Until: next.GetActivation()},
+	}
 	if counts := restored.addRelayCounts(network, next); !slices.Equal(counts, expected) {
 		t.Errorf("the counts are %v; expected %v", counts, expected)
 	}
