@@ -15,4 +15,4 @@ The relays have the missing roster, but no request gives it to `appoint`. That n
 
 **Failed attempt.** Requiring only half of the possible relays if the skipped serials are too few for a restoration ended that gap. It was reverted, because a restored service that is cut off skips no serials, so a loss could have had no gap.
 
-**Tests.** `TestReadersThatJoinedSinceTheBackupCountAsNoRelays` and `TestRelaysThatWereRevokedSinceTheBackupCauseNoGap` are expected to fail.
+**Tests.** `TestReadersThatJoinedSinceTheBackupCountAsNoRelays`, `TestRestorationAmongManyRunningRelaysCausesNoGap` and `TestRelaysThatWereRevokedSinceTheBackupCauseNoGap` are expected to fail.

@@ -12,3 +12,5 @@ At first that merge itself counted as an adoption, so a second one adopted the o
 It also merged a thief's roster if the previous release had made the undo, so serials which that release has skipped keep the old rule (`TestUndoOfThePreviousReleaseIsRepeated`).
 
 **Test.** `TestMergeAfterAPlainRotationUndoesNoRoster`.
+
+**Open form.** A plain rotation by the previous release leaves the same state as its undo, so the merge still undoes that roster. `TestPlainRotationOfThePreviousReleaseUndoesNoRoster` is expected to fail.

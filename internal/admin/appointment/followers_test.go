@@ -144,3 +144,12 @@ func TestRelaysThatWereRevokedSinceTheBackupCauseNoGap(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "new-readers-cause-a-gap", violation)
 }
+
+func TestRestorationAmongManyRunningRelaysCausesNoGap(t *testing.T) {
+	members := rostertest.NewNetwork(t, 1000, nil).Roster
+	var violation error
+	if !newFollowerSurvey(members, sampleSize, sampleSize).hasHalfFollowedSince(0, GetUnseenCount(members.RelayCount())) {
+		violation = errors.New("no loss is ruled out, although the whole sample has run")
+	}
+	knownbug.ExpectFailure(t, "new-readers-cause-a-gap", violation)
+}

@@ -12,6 +12,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/knownbug"
 )
 
 func TestRestoredRegistrySkipsAllSerialsOfACutOffHost(t *testing.T) {
@@ -359,10 +360,11 @@ func TestMergeAfterAPlainRotationUndoesNoRoster(t *testing.T) {
 	}
 }
 
-// The previous release stores no sign of its undo, whose roster has no list of revocations.
-func TestUndoOfThePreviousReleaseIsRepeated(t *testing.T) {
-	f := newFixture(t)
-	restored := f.restoreBackup()
+// skipRosterInThePreviousRelease returns a copy of f that has skipped its last roster. That release stores
+// the same after an undo and after a plain rotation, and its roster has no list of revocations.
+func skipRosterInThePreviousRelease(t *testing.T) (f, restored *fixture) {
+	f = newFixture(t)
+	restored = f.restoreBackup()
 	stolen := f.publishChange()
 	_, err := restored.Recover(false)
 	checkNoError(t, errors.Join(err, restored.RotateSigningKey(f.GetOperatorKeyFile())))
@@ -375,6 +377,19 @@ func TestUndoOfThePreviousReleaseIsRepeated(t *testing.T) {
 		registry.RosterDigest = digestRoster(undoing)
 		return restored.writeRoster(undoing)
 	}))
+	return f, restored
+}
+
+func TestPlainRotationOfThePreviousReleaseUndoesNoRoster(t *testing.T) {
+	var violation error
+	if f, restored := skipRosterInThePreviousRelease(t); !restored.recoverFrom(f).IsFork {
+		violation = errors.New("the skipped roster is not merged")
+	}
+	knownbug.ExpectFailure(t, "skipped-roster-is-taken-for-stolen", violation)
+}
+
+func TestUndoOfThePreviousReleaseIsRepeated(t *testing.T) {
+	f, restored := skipRosterInThePreviousRelease(t)
 	if recovery := restored.recoverFrom(f); recovery.IsFork || recovery.IsAdopted || restored.publishRoster().IsActive(5) {
 		t.Errorf("the recovery is %+v; expected an undo that shuts the thief's member out", recovery)
 	}
