@@ -10,3 +10,4 @@ The first rule alone would still let one such second in seven keep the network r
 **What remains.** A member that sends half the capacity, without tokens, can still cause refusals for up to a minute, once in 10 minutes. While it goes on, a real flash crowd is noticed only by its rate or backlog.
 
 Test: `TestChosenIDsDoNotFakeALastingOverload`.
+Expected failure: `TestChosenIDsBelowTheCapacityCauseNoRefusals`.

@@ -260,24 +260,37 @@ func TestCongestionAfterAFlashCrowdLowersSubmissionsToTheFloor(t *testing.T) {
 	}
 }
 
+// measureLimitedSeconds returns for how many of 500 s submissions are limited, if a member sends count chosen IDs every intervalSeconds.
+func measureLimitedSeconds(t *testing.T, count, intervalSeconds int) (limitedSeconds int) {
+	n := newNetwork(t)
+	n.offer(1, 10)
+	for second := range 500 {
+		for index := 0; second%intervalSeconds == 0 && index < count; index++ {
+			n.RecordBroadcast(message.ID{})
+		}
+		if n.offer(1, 1); n.GetSubmissionProbability() < 1 {
+			limitedSeconds++
+		}
+	}
+	return limitedSeconds
+}
+
 func TestChosenIDsDoNotFakeALastingOverload(t *testing.T) {
 	for _, test := range []struct{ count, intervalSeconds, maxLimitedSeconds int }{
 		{capacity / 3, 1, 0}, {capacity, 7, 30}, {capacity * 7 / 10, 1, 60},
 	} {
-		n, limitedSeconds := newNetwork(t), 0
-		n.offer(1, 10)
-		for second := range 500 {
-			for index := 0; second%test.intervalSeconds == 0 && index < test.count; index++ {
-				n.RecordBroadcast(message.ID{})
-			}
-			if n.offer(1, 1); n.GetSubmissionProbability() < 1 {
-				limitedSeconds++
-			}
-		}
-		if limitedSeconds > test.maxLimitedSeconds {
+		if limitedSeconds := measureLimitedSeconds(t, test.count, test.intervalSeconds); limitedSeconds > test.maxLimitedSeconds {
 			t.Errorf("%+v: submissions were limited for %d s", test, limitedSeconds)
 		}
 	}
+}
+
+func TestChosenIDsBelowTheCapacityCauseNoRefusals(t *testing.T) {
+	var violation error
+	if limitedSeconds := measureLimitedSeconds(t, capacity*7/10, 1); limitedSeconds > 0 {
+		violation = fmt.Errorf("submissions were limited for %d s; expected 0", limitedSeconds)
+	}
+	knownbug.ExpectFailure(t, "chosen-ids-fake-overload", violation)
 }
 
 func TestBacklogOfAPauseIsNoOverload(t *testing.T) {
