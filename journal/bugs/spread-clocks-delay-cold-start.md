@@ -15,7 +15,7 @@ Each update then moves the estimate by at most 50 ms, and not at all if the cent
 | 250 ms or 1 s per update | 0 | 8, of which 3 never recovered | Not run |
 | 1 s, and any estimate follows a center up to a minute away (a2bfab8f) | 0 | 0 | With 3 liars among 10 relays and 4 cut off, the whole network kept a time 45 to 68 s ahead, in 4 of 4 runs on real processes |
 | Only while unsynchronized, and with answers to 70% of the probes (3238cbd9) | 0 | 1 | With 7 liars among 20, 4 cut off and the other 9 restarted, it kept one 21 to 53 s ahead, in 3 of 3 |
-| Also only if under a quarter of the samples agree with the estimate (a173794e) | 0 | 1 | No error in 1 run of that schedule. No independent test has tried it |
+| Also only if under a quarter of the samples agree with the estimate (a173794e) | 0 | 1 | No error in 3 runs of that schedule. No independent test has tried it |
 
 An independent test found both wrong times. A relay that has moved reports its new time, so the liars win more windows, and the error stays after the partition.
 That is worse than a slow start, so all three commits are reverted. The last version is the one to try next.
