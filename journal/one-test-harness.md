@@ -44,7 +44,7 @@ The entries in `bugs/` name a script as `AREA/NAME`. Of the 378 scripts, 231 wer
 | State | Of the 231 | Of the 147 | Meaning |
 |---|---|---|---|
 | Ported | 117 | 53 | A scenario in `test/faults` has passed |
-| Unproven | 1 | | `995DesksStartAfterTheFirstRoster` did not end on 6 cores, and needs a whole machine |
+| Unproven | 1 | | `995DesksStartAfterTheFirstRoster` did not end on 6 cores, and needs a whole machine. It has since passed on 32 cores |
 | Covered | 112 | 2 | A Go test was read, and has the script's trigger and outcome, mostly within one package instead of on processes |
 | Passes | | 91 | The unchanged script passed once at commit 2fe676c. Only the test that the bug's entry names guards the fix |
 | Obsolete | 1 | 1 | Its mechanism is gone |

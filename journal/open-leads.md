@@ -16,6 +16,8 @@ From reading, unless a run is named:
 - An interrupted `appoint` that is never repeated may give a needless gap at a much later one. The service warns `epoch_unknown` meanwhile.
 - A contested desk that has lost its index blocks an import after `readmit --all`. That command prints its name, by which it can be readmitted.
 - A second restoration before any `appoint` may hide a loss under the first lost host's roster, if the host between them left no gap of serials.
+- `appoint` may also [miss a loss](bugs/unseen-roster-hides-loss.md) among relays that only a merged fork lists, or that `readmit` has listed only between two known rosters.
+- A branch that is abandoned between a tip's renewal and its listing may make that tip [fail undelivered](bugs/gap-fails-undelivered-tip.md), as a restart does.
 
 ## From the last independent test of the clients
 
@@ -26,11 +28,24 @@ From reading:
 - The inbox ignores the line `retraction_reason omitted` in a secret's file. At a desk that lacks the first retraction, it asks once and then publishes a typed reason.
 - `retract` reads the secret's file once. It may miss the copy of a `send` at a second desk that starts while it waits for its node.
 
+## From the limits of other fixes
+
+From reading:
+
+- A frozen virtual machine whose monotonic clock stops may [report a tip below the floor as accepted](bugs/pause-accepts-below-floor.md).
+- A snapshot of a whole machine that is restored with its `.nonce` file may [cancel a tip that has left](bugs/retract-publishes-unsent-tip.md), if a gap hides that.
+- If a [key file and its mirror](bugs/unopenable-key-file-prevents-start.md) are both unreadable, that hour's tips may not be delivered. If both are destroyed, tips may come twice.
+
 ## From random schedules
 
 - Seed 91000400 awaits a deferral of hours under flooding colluders, and its process was killed on a machine with 32 GiB. Its live heap grew steadily, probably with the simulated logs.
 
 ## Not run
 
-Spare links among over 80 nodes; the systemd units; Safari; the web inbox among 1,000 members; and hours that close by themselves.
-No independent test has run the fixes after 75520eae, the repeated offers of void tips, or the fixes of the monitor and the relays' record of cells.
+- Spare links among over 80 nodes, the units under systemd itself, and hours that close by themselves.
+- The inbox's file in any browser but Chromium on Linux, or in a snap package.
+- An estimator on colluders' records of [a desk that loses only its cells](bugs/lost-cells-skip-deferral.md). The test guessed from the times of the outages alone.
+- On real processes: the [limit of renewals of a restored tip](bugs/gap-fails-undelivered-tip.md), and the merge of [three copies of the operator's state](bugs/three-copies-keep-second-key.md).
+
+No independent test of the following is recorded, beyond what [the check of the promises](final-promise-check.md) covers: the repeated offers of void tips, the fixes of the monitor and of the relays' record of cells,
+and the commits after 5d0b40e9. Those commits, 492926c1 and 92846ea4 have had [a review by reading](review-of-loosened-checks.md#reviews-of-the-changes-after-7aed05ae).

@@ -99,6 +99,23 @@ Without the wait, 20 simulated peers each submitted a tip just after a freeze of
 With two frozen peers and one layer, one seed also spread a tip with the old hour, which points to its sender. The checker reported no violation in any of these runs.
 The simulator omits the wait, so they were not repeated with it.
 
+## Reviews of the changes after 7aed05ae
+
+Four models that wrote none of these changes reviewed them, by reading unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| The checker counts confirmations within a minority (f3fc5da5) | **Justified, but looser.** Seed 7320096 fails before it and passes with it. Colluders beyond the cut count even without the tip, so with a minority of 40% and 20% colluders, nearly every tip in flight is excused within 5 s of a head. Invariant 4 is then the only guard. Broken builds were not run again |
+| The expected failure of a fork's loss has 130 stalls instead of 66 (3f3744e4) | Sound: the fix narrowed the bug, and 120 stalls are asserted |
+| A greedy member repeats its request after 500 ms (996609fb) | Sound: the bound on tokens is the same |
+| Browser tests open the inbox's file (7f329921), and amend stored tips (176bf060) | As strict; seven of them were run. The check that no other page can frame the inbox can no longer fail |
+| `appoint` expects more running relays (0ec01803) | Stricter on losses. It causes [needless gaps](bugs/new-readers-cause-a-gap.md), which are expected failures. The smaller counts of fe1665c5 are reverted |
+| The expected failure of three copies has seed 877 (296f5612) | Stricter: the three earlier seeds are asserted |
+| A new fault test ignores the exit code of a cut-off `revoke` (5d0b40e9) | Sound: it still awaits the roster and requires the gap |
+| Two new procedures allow for an activation delay of 75 s (073a3c9e) | The wait of 150 s instead of 60 s for a revocation is needed. The exemption of a joining relay from the deadline is **wider than needed,** because it outlasts the activation. That relay must still deliver every tip |
+| Three changes of the clocks' tests and mutation | Void. 198179c9 restores the estimator and the mutation of 7aed05ae, and keeps three further tests against liars |
+| The fixes 492926c1, 92846ea4 and 876a82af | They loosen no test, and no new loss, wrong answer or exposed sender was found. The last [reopens a bug](bugs/skipped-roster-is-taken-for-stolen.md) for rotations by the previous release |
+
 ## Still unchecked
 
 - A needless gap is no violation with a retention limit or after many lost logs, which is 484 schedules of the sample, nor after a suspension that lets messages expire. The last two also excuse failures.

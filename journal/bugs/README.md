@@ -74,7 +74,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Four excuses of the checker hid violations](checker-excuses-hide-violations.md)
 - [The checker gave a returning desk the whole drain](checker-excuses-late-catch-up.md)
 - [The checker excused the fork that a wrong quorum allows](checker-excuses-wrong-quorum.md)
-- [Thirty messages a second made all nodes refuse tips](chosen-ids-fake-overload.md)
+- [Partly open: thirty messages a second made all nodes refuse tips](chosen-ids-fake-overload.md)
 - [A clean stop could store a tip as cancellable after it had left](clean-stop-stores-outdated-outbox.md)
 - [The Go client could not use a proxy that closes each connection](client-refuses-closing-proxy.md)
 - [The fault tests' clock patch could crash a process](clock-patch-crashes-test-process.md)
@@ -91,14 +91,14 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A repeated request was answered from a change that was never stored](closure-reported-before-write.md)
 - [Colluders among five relays could name a desk's cause, and clones went unnoticed](colluders-choose-diagnosis.md)
 - [Colluding neighbors could keep a budgeted desk from retrying its tip](colluders-hold-declined-tip.md)
-- [Colluders can end channels early (open)](colluders-shorten-channels.md)
+- [Open: colluders can end channels early](colluders-shorten-channels.md)
 - [No checker looked at the colluders' own tips](colluders-tips-go-unchecked.md)
 - [The comparison gave up on tips in three cases](comparison-drops-tips.md)
 - [A desk that had every tip got a gap and lost its channels](complete-log-gets-gap-and-loses-channel.md)
 - [A correction overtook its deferred tip, and named the desk that had just returned](correction-overtakes-deferred-tip.md)
 - [A corrupt leader could omit tips for ever](corrupt-leader-evades-suspicion.md)
 - [Open: A corrupt leader can stop the chain until the next epoch](corrupt-leader-splits-logs.md)
-- [A corrupt monitor could prolong or mark a channel, and keeps its role](corrupt-monitor-prolongs-channels.md)
+- [Partly open: a corrupt monitor could prolong or mark a channel, and keeps its role](corrupt-monitor-prolongs-channels.md)
 - [Roster updates aligned all cover windows](cover-windows-synchronized.md)
 - [The CPU metric showed which desk had sent a tip, and when](cpu-metric-records-send.md)
 - [Accepted IDs outlasted their erasure](crash-after-acceptance-keeps-id.md)
@@ -329,14 +329,14 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A minority of nearly half whose TCP links were reset accepted tips](large-tcp-minority-loses-tips.md)
 - [A late acceptance awaited a fresh checkpoint](late-acceptance-awaits-a-fresh-head.md)
 - [A minority reports an acceptance long after the cut](late-acceptance-in-a-minority.md)
-- [Colluders could test a suspect by delaying its acceptance](late-acceptance-tests-suspect.md)
+- [Partly open: colluders could test a suspect by delaying its acceptance](late-acceptance-tests-suspect.md)
 - [Open: tips take minutes while congestion makes many cells late](late-cells-stall-trees.md)
 - [Undo restored a sent tip after a late confirmation](late-confirmation-keeps-undo-history.md)
 - [Accepted tips arrived late after all clocks had stepped back](late-delivery-after-a-step-back.md)
 - [An epoch that arrived after the history voided accepted tips without a gap](late-epoch-voids-accepted-tips.md)
 - [Feeds that resumed late kept the network rationed](late-feeds-keep-network-strict.md)
 - [Open: a returning sender reports an old tip that a returning reader gets over 30 s later](late-report-outruns-catch-up.md)
-- [A roster that arrived after a restart split network time](late-roster-splits-network-time.md)
+- [Partly open: a roster that arrived after a restart split network time](late-roster-splits-network-time.md)
 - [A late second use of a login link revoked nothing](late-second-use-keeps-login.md)
 - [An accepted tip is late after rolled-back directories fork the chain](late-tip-after-fork.md)
 - [A late tip expired during an absence, without a gap](late-tip-expires-without-gap.md)
@@ -376,7 +376,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [At a low issue rate, some members got no token](low-issue-rate-starves-members.md)
 - [A quorum of liars made a returning node skip history](lying-quorum-skips-history.md)
 - [Open: a snapshot of a whole desk can reuse a sequence if a new epoch voids its first use](machine-snapshot-reuses-sequence.md)
-- [Recorded cells could be replayed after a majority's time steps back](majority-step-allows-replays.md)
+- [Partly open: recorded cells could be replayed after a majority's time steps back](majority-step-allows-replays.md)
 - [A repeated marker could link an answer to a correction](markers-repeat.md)
 - [`matrix` hid broken promises](matrix-hides-violations.md)
 - [Open: an image of the service's memory can undo a revocation](memory-image-undoes-revocation.md)
@@ -406,7 +406,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk that became a relay claimed the tips that it had skipped](new-relay-claims-skips.md)
 - [Relays that joined together never delivered an older channel](new-relays-drop-old-channel.md)
 - [A tip with many missing predecessors waited for the whole catch-up](new-tips-wait-for-catch-up.md)
-- [A flood blocked restarted desks while a new monitor lacked the token key](no-issuer-after-a-replacement.md)
+- [Partly open: a flood blocked restarted desks while a new monitor lacked the token key](no-issuer-after-a-replacement.md)
 - [With four directories, `recover --no-network` on a backup undid a revocation](no-network-backup-undoes-revocation.md)
 - [The service discarded the confirmation of `recover --no-network`](no-network-confirmation-discarded.md)
 - [After `recover --no-network`, a later `recover` dropped a revocation](no-network-drops-revocation.md)
@@ -446,7 +446,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An output error hid a violation](output-error-hides-violation.md)
 - [Positions of an abandoned branch stayed done](overlapped-checkpoint-stays-done.md)
 - [Overlapping faults were dropped silently](overlapping-faults-are-dropped.md)
-- [An honest overload on thin uplinks was admitted, and accepted tips were late](overload-on-thin-uplinks-is-admitted.md)
+- [Partly open: an honest overload on thin uplinks was admitted, and accepted tips were late](overload-on-thin-uplinks-is-admitted.md)
 - [On a full disk, the 129th sealed receipt blocked every erasure](padding-exceeds-erasure-reserve.md)
 - [A minority released its roster to new relays on evidence from before the partition](partition-releases-roster-on-earlier-evidence.md)
 - [A directory that was cut off took the steady load for a flood](partition-starts-rationing.md)
@@ -563,7 +563,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a restart, a renewed tip that was delivered in a gap stayed pending](restart-forgets-gap-of-renewed-tip.md)
 - [A revoked desk with a cancelled pending key answers 429 after a restart](restart-forgets-refused-pending-key.md)
 - [Just after a start, an open channel was listed as exhausted](restart-lists-channel-as-exhausted.md)
-- [After a restart, a command can publish an amendment of a cancelled tip](restart-publishes-reason-of-cancelled-tip.md)
+- [Open: after a restart, a command can publish an amendment of a cancelled tip](restart-publishes-reason-of-cancelled-tip.md)
 - [After a restart, an older correction could win](restart-repeats-revision.md)
 - [A restart of the service cleared the fault alarm for minutes](restart-resets-fault-ratio.md)
 - [A revoked login was valid again after a restart](restart-revives-login.md)
@@ -643,7 +643,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After growth to 1,000 members, a restored desk reused a sequence](sequence-reused-after-growth.md)
 - [Erasing disks one at a time gave false gaps](sequential-disk-loss-causes-gap.md)
 - [`set` did not check cover traffic below 1,000 members](set-ignores-small-network.md)
-- [A lasting fourfold overload left tips pending for minutes](shed-retries-look-like-spare-capacity.md)
+- [Partly open: a lasting fourfold overload left tips pending for minutes](shed-retries-look-like-spare-capacity.md)
 - [A short clock step dated tips in the future](short-clock-step-misdates-tips.md)
 - [With a very short activation delay, a revocation took longer than two delays](short-delay-exceeds-revocation-deadline.md)
 - [A tip that was pending during a short outage left just after its desk returned](short-outage-names-sender.md)
@@ -660,7 +660,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [One member could make every node open a file for each of thousands of hours](signed-hours-exhaust-descriptors.md)
 - [The simulator said "kept" while senders forgot their tips](sim-ends-before-sender-restart.md)
 - [When two desks caught up together, the inbox buried the newest tip](site-outage-buries-newest-tip.md)
-- [After a plain rotation of the signing key, a merge undid the other roster as a thief's](skipped-roster-is-taken-for-stolen.md)
+- [Partly open: after a plain rotation of the signing key, a merge undid the other roster as a thief's](skipped-roster-is-taken-for-stolen.md)
 - [A desk with a budget could deliver a channel's first tip after its later ones](skips-hide-open-gap.md)
 - [A backup to a hanging disk blocked `revoke`](slow-backup-blocks-revocation.md)
 - [A desk's slow clock made its retention delete new tips](slow-clock-removes-fetched-tips.md)
@@ -714,7 +714,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A stream with a query showed a retracted tip without its status](stream-omits-retracted-status.md)
 - [A stream refused the parameter `lastEventId`](stream-refuses-last-event-id-parameter.md)
 - [`send --strict` sent in a small network after its node had waited for a key](strict-send-ignores-small-network.md)
-- [A retraction publishes an unsent tip that has later tips in its channel](successor-prevents-cancellation.md)
+- [Open: a retraction publishes an unsent tip that has later tips in its channel](successor-prevents-cancellation.md)
 - [A suspended desk could not withdraw its offer to relay](suspension-blocks-withdrawal.md)
 - [After a suspension, the inbox listed old tips first](suspension-lists-old-tips-first.md)
 - [`directories replace` with swapped names reported success](swapped-replace-succeeds.md)
@@ -776,7 +776,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: a tip that the previous release has retracted can be corrected](upgrade-forgets-retraction.md)
 - [After the upgrade, the service signed parameters that break P4 in its own model](upgrade-keeps-unsafe-overrides.md)
 - [After an upgrade, one relay released a roster to new relays](upgrade-lacks-relay-count.md)
-- [A desk that runs only while it sends is named (open)](uptime-names-sender.md)
+- [Open: a desk that runs only while it sends is named](uptime-names-sender.md)
 - [A restarted sender failed its tips after an epoch had voided its channel's latest listing](void-listing-fails-channel.md)
 - [The inbox of a waiting node said that no tip matched](waiting-inbox-denies-stored-tips.md)
 - [A node that waited for its new key denied a stored tip](waiting-node-denies-stored-tip.md)

@@ -1,4 +1,4 @@
-# Thirty messages a second made all nodes refuse tips
+# Partly open: thirty messages a second made all nodes refuse tips
 
 Found by an independent test with a lying member.
 

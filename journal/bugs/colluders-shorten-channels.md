@@ -1,4 +1,4 @@
-# Colluders can end channels early (open)
+# Open: colluders can end channels early
 
 A channel pays for each relay that the bitmap leaves out, unless an [audit](../../docs/monitor.md#audits) shows that it colludes. An offline colluder looks like an offline honest relay, whose absence does expose the sender.
 So a sender that kept its channel's length in the first case would break P4 in the second.

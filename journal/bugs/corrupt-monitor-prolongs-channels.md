@@ -1,4 +1,4 @@
-# A corrupt monitor could prolong or mark a channel, and keeps its role
+# Partly open: a corrupt monitor could prolong or mark a channel, and keeps its role
 
 **Found by** reviews of the monitor. One directory may be corrupt, and it can arrange to become the monitor while the operator's node is down.
 

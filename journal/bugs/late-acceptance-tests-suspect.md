@@ -1,4 +1,4 @@
-# Colluders could test a suspect by delaying its acceptance
+# Partly open: colluders could test a suspect by delaying its acceptance
 
 The [study of acceptance timing](../acceptance-timing.md) left this. If a channel continues on each acceptance, colluding neighbors that deny a node its evidence
 for over 7 s see whether the channel pauses. That was possible at 0.4% of the nodes in 2 minutes, so it names fewer senders than P4 allows.

@@ -1,4 +1,4 @@
-# A roster that arrived after a restart split network time
+# Partly open: a roster that arrived after a restart split network time
 
 Found by the random fault schedule 34001129.
 
@@ -11,7 +11,7 @@ With 17 of 34 relays ahead and 10 behind, neither group could prove its time or 
 **Fix.** A running node uses the rule of a starting one. That gives the directories no new power, because they could always claim a time beyond the activation.
 With the simulator's seeds 1 to 200, 11 runs failed before and none after.
 
-**Limit.** Nothing else merges two groups that are over a minute apart while neither has about 60% of the relays.
+**Limit.** Nothing else merges two groups that are over 10 s apart while neither has about 60% of the relays.
 `TestSmallerGroupJoinsHalfOfTheRelays` is expected to fail.
 
 Following the larger group at any distance was built, and passes that test. But with 3 of 7 relays a week ahead and one down, 83 of 300 members were then over an hour off within a minute, and a wrong date expires tips.

@@ -1,4 +1,4 @@
-# Recorded cells could be replayed after a majority's time steps back
+# Partly open: recorded cells could be replayed after a majority's time steps back
 
 **Found** while fixing [the cut-off relay](cut-off-relay-forwards-replays.md). Most relays must restart together with clocks that are over a minute behind, which is beyond the fault bound,
 and colluders cannot cause it. Running relays did not follow a step of all their clocks by 100 s.

@@ -1,4 +1,4 @@
-# A flood blocked restarted desks while a new monitor lacked the token key
+# Partly open: a flood blocked restarted desks while a new monitor lacked the token key
 
 **Found by** the random fault schedules 33302850 and 33400800.
 

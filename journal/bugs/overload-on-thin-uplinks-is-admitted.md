@@ -1,4 +1,4 @@
-# An honest overload on thin uplinks was admitted, and accepted tips were late
+# Partly open: an honest overload on thin uplinks was admitted, and accepted tips were late
 
 Found by an independent test of the core, in simulations: 700 tips/s of 4,096 bytes for 90 s, on uplinks of 10 Mbit/s, while a fifth of the peers drop and a tenth restart.
 

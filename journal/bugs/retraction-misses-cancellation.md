@@ -25,6 +25,6 @@ The tests are `TestRetractionFollowsTheCancellationIfAnotherDeskMayHaveACopy` an
 **Rejected.** Cancelling within the submission of a retraction: released programs expect the receipt of a broadcast.
 
 **Cost.** One more request for each retraction. If the file records a correction that the desk does not know, or another tip with the secret, the tip is cancelled and the retraction is still sent, because another desk may have published those.
-So is that of [a tip that was cancelled before a restart](restart-publishes-reason-of-cancelled-tip.md).
+The retraction of [a tip that was cancelled before a restart](restart-publishes-reason-of-cancelled-tip.md) is sent too.
 
 **Test.** `TestRetractCancelsAnUnsentTip`, `TestInboxRetractionCancelsAnUnsentTip`, `TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret`, `TestCancellationOfATipThatIsBeingStoredIsBusy`, `TestRetractWaitsForItsNodeUntilItsTimeout`, `TestRetractionIsNotRecordedAsACorrection`.

@@ -1,4 +1,4 @@
-# A lasting fourfold overload left tips pending for minutes
+# Partly open: a lasting fourfold overload left tips pending for minutes
 
 **Cause.** Leaves released the messages whose priority was within a share, which assumes uniform priorities. But a priority lasts 16 rounds, so the batches filled with retries that were shed again, and the rate fell to a fifth of the capacity.
 The meter took that for room and admitted more. It slowed retries only if leaves released under about a third, and it then discarded even that [signature](chosen-ids-fake-overload.md), because the load was too low to confirm it.

@@ -1,4 +1,4 @@
-# After a plain rotation of the signing key, a merge undid the other roster as a thief's
+# Partly open: after a plain rotation of the signing key, a merge undid the other roster as a thief's
 
 **Found by** an independent test of the fixes.
 
@@ -13,4 +13,5 @@ It also merged a thief's roster if the previous release had made the undo, so se
 
 **Test.** `TestMergeAfterAPlainRotationUndoesNoRoster`.
 
-**Open form.** A plain rotation by the previous release leaves the same state as its undo, so the merge still undoes that roster. `TestPlainRotationOfThePreviousReleaseUndoesNoRoster` is expected to fail.
+**Open,** from a review of that change. A plain rotation by the previous release leaves the same state as its undo, so the merge still undoes that roster. The alternative would admit a thief's member.
+`TestPlainRotationOfThePreviousReleaseUndoesNoRoster` is expected to fail.
