@@ -27,7 +27,7 @@ Only asking more relays than the fault bound, for every tip of the network, avoi
 A client that submits on a timer, or without waiting, is not affected.
 
 **Narrowed by checkpoints.** The directories now ask the relays for everyone, and one honest link supplies their checkpoint. Colluders need all of a node's links, which is 0.2^8 = 3·10⁻⁶ for the outbound ones alone,
-and each late checkpoint costs the channel a bit. A series of single tips has no budget to charge. The tests are `TestNeighborsCannotMoveTheAcceptanceWithinTheEffectDelay` and `TestLateCheckpointsEndAChannelUnlessTheNodeOrTheDirectoriesWereDown`.
+and each late checkpoint costs the channel a bit. A series of single tips has no budget to charge. The tests are `TestNeighborsCannotMoveTheAcceptanceWithinTheEffectDelay` and `TestLateCheckpointsAreChargedUnlessTheNodeOrTheDirectoriesWereDown`.
 The expected failure is `TestNeighborsCannotMoveTheAcceptanceOfASingleTip`.
 
 ## Delayed acceptances
