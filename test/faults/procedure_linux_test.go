@@ -36,6 +36,8 @@ func TestDocumentedProceduresRestoreTheNetwork(t *testing.T) {
 		{Name: "BreakInAfterANewSigningKey", Spec: spec, IsLong: true, Run: undoRosterOfALaterKey},
 		{Name: "BreakInThatHasRevokedOneDirectory", Spec: Spec{Relays: 6, HasOperator: true}, IsLong: true, Run: readmitOneDirectory},
 		{Name: "BreakInThatHasReplacedAllRelays", Spec: Spec{Relays: 4, HasOperator: true}, Run: readmitAllRelays},
+		{Name: "BreakInThatHasRevokedStoppedRelays", Spec: Spec{Relays: 3, HasOperator: true}, Run: readmitRefusedRelays,
+			KnownBug: "refused-relays-block-break-in-steps", KnownFailure: "must be running and ready to replace its key"},
 		{Name: "Snapshot", Spec: spec, IsLong: true, Run: restoreSnapshot},
 		{Name: "HalfOfTheRelaysAreGone", Spec: Spec{Relays: 9, Desks: 1, HasOperator: true}, IsLong: true, Run: revokeLostHalf},
 		{Name: "HalfOfTheRelaysAndTheHostAreGone", Spec: Spec{Relays: 5, Desks: 1, HasOperator: true}, IsLong: true, Run: replaceLostHalfAfterBackup},
@@ -307,6 +309,11 @@ func readmitAllRelays(network *Network, nodes Group) {
 	network.WaitForNewestRoster(nodes...)
 	nodes.Broadcast(single)
 	backup, intruders := network.BackUpState(), network.AdmitDesks(3, 0)
+	// The thief's roster must reach the relays while it is pending, also on a loaded machine. Later ones have the harness's delay again.
+	service := network.Operator.Service
+	network.SetActivationDelay(20 * second)
+	network.Operator.Restart()
+	network.Operator.Service = service
 	network.Log(network.Operator.TryRun("operator", "revoke", "desk-0", "desk-1", "desk-2", "desk-3"))
 	nodes.ForEach(func(desk *Node) { desk.WaitForWarning(minute, client.WarningRevoked) })
 	stolenKey := network.RunProgram("head", "-c", "200", network.Operator.Config.KeyFile)
@@ -317,6 +324,25 @@ func readmitAllRelays(network *Network, nodes Group) {
 	network.WaitUntil(minute, "the operator's node has a new key", func() bool {
 		return network.RunProgram("head", "-c", "200", network.Operator.Config.KeyFile) != stolenKey
 	})
+	reappointDirectories(network)
+	finishProcedure(nodes)
+}
+
+// The relays never get the thief's roster, and learn of their revocation from the service's refusal.
+func readmitRefusedRelays(network *Network, nodes Group) {
+	backup, intruders := network.BackUpState(), network.AdmitDesks(3, 0)
+	nodes.Stop()
+	network.RunOperator("revoke", "desk-0", "desk-1", "desk-2")
+	network.WaitForMembers(4, intruders...)
+	nodes.Launch()
+	nodes.ForEach(func(desk *Node) { desk.WaitForWarning(2*minute, client.WarningRevoked) })
+	restoreState(network, backup)
+	network.RunOperator("rotate-signing-key", "--stolen", network.GetOperatorKeyFlag())
+	_, _ = network.Operator.TryRun("operator", "recover") // It fails after its work if too few relays are left.
+	network.RunOperator("rotate", "directory")
+	network.RunOperator("readmit", "--all")
+	nodes.WaitUntilReady(2 * minute)
+	intruders.Stop()
 	reappointDirectories(network)
 	finishProcedure(nodes)
 }

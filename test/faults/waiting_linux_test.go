@@ -59,14 +59,16 @@ func TestSuccessorsAwaitTheDirectories(t *testing.T) {
 	})
 }
 
-// offerOrphans offers 200 a second, until count have been offered.
+// offerOrphans offers 200 a second on each link, until count have been offered. A member repeats a step at most once per tick, so each step has 20.
 func offerOrphans(member *Member, target *Node, count int) {
 	waitForLinks(member, Group{target}, func(*scripted.Link) {})
 	member.Call(func() {
-		member.Repeat(second/200, func() bool {
+		member.Repeat(second/10, func() bool {
 			for _, link := range listLinks(member, Group{target}) {
-				link.Announce(Offer{Body: member.SignOrphan(scripted.GenerateKey())})
-				count--
+				for range min(20, count) {
+					link.Announce(Offer{Body: member.SignOrphan(scripted.GenerateKey())})
+					count--
+				}
 			}
 			return count > 0
 		})
