@@ -32,6 +32,13 @@ A fourth did so at 200 tips/s only.
 | 3a421ae9 | 127, 133 and 158 µs | 23 MiB |
 | e2e7e48b | 129, 133 and 145 µs | 23 MiB |
 
+The last one compared all fixes with the release. The idle runs took 15 s.
+
+| Commit | CPU per delivery at 200 tips/s | Share of a core when idle | Largest PSS at 200 tips/s |
+|---|---|---|---|
+| 25a6ab51 | 108, 114 and 124 µs | 0.80 to 0.86% | 21 MiB |
+| 062d2520 | 132, 133 and 149 µs | 1.12 to 1.13% | 23 MiB |
+
 ## Latency
 
 `treecast-lab sim scenarios/peak.toml --peers 1000`, with the scenario's seed. The simulation is deterministic, so each row is one result. Nothing was lost or late.
@@ -58,6 +65,8 @@ Among 3,000 peers, 25a6ab51 and 7aed05ae ran alternately with the seeds 4401 to 
 | `half-behind-nat` | 8.0 | 8.0 | 18 | 18 |
 | `newsrooms` | 4.5–7.4 | 7.7–7.8 | 18 | 18–19 |
 | `busy-desk`, among 1,000 | 25–26 | 31 | 34–41 | 44–48 |
+
+At 062d2520, `peak` had the same p50 and a p99 of 17.2 to 17.5 s, again alternating with 25a6ab51.
 
 A tip is also pending for longer, so more senders stop before they have their answer: 10 to 20 of about 2,900 in `peak`, against 7 to 11.
 `covert` with seed 4402 did not end within 13 minutes, because it awaited two deferred tips. Its figures are from a second run that did not await them.

@@ -101,7 +101,7 @@ The simulator omits the wait, so they were not repeated with it.
 
 ## Reviews of the changes after 7aed05ae
 
-Four models that wrote none of these changes reviewed them, by reading unless a run is named.
+Five models that wrote none of these changes reviewed them, by reading unless a run is named.
 
 | Change | Verdict |
 |---|---|
@@ -113,6 +113,8 @@ Four models that wrote none of these changes reviewed them, by reading unless a 
 | The expected failure of three copies has seed 877 (296f5612) | Stricter: the three earlier seeds are asserted |
 | A new fault test ignores the exit code of a cut-off `revoke` (5d0b40e9) | Sound: it still awaits the roster and requires the gap |
 | Two new procedures allow for an activation delay of 75 s (073a3c9e) | The wait of 150 s instead of 60 s for a revocation is needed. The exemption of a joining relay from the deadline is **wider than needed,** because it outlasts the activation. That relay must still deliver every tip |
+| `OrphansFillEveryBuffer` [offers in batches](bugs/orphans-test-offers-too-slowly.md) | As strict: the count, the limits and the checks are the same |
+| The thief's roster in `BreakInThatHasReplacedAllRelays` is pending for 20 s instead of 3 s | Acceptable only with the new expected failure of [the bug that the short delay exposed](bugs/refused-relays-block-break-in-steps.md). It hides that the service can publish a roster after its activation, which is [a lead](open-leads.md#from-the-fault-tests) |
 | Three changes of the clocks' tests and mutation | Void. 198179c9 restores the estimator and the mutation of 7aed05ae, and keeps three further tests against liars |
 | The fixes 492926c1, 92846ea4 and 876a82af | They loosen no test, and no new loss, wrong answer or exposed sender was found. The last [reopens a bug](bugs/skipped-roster-is-taken-for-stolen.md) for rotations by the previous release |
 

@@ -48,7 +48,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A desk with a download budget called an incomplete log complete](budget-hides-catching-up.md)
 - [Without directories, a desk with a download budget called its incomplete log complete](budget-omits-tips-without-directories.md)
 - [After one burst, a load of 80% stayed rationed](burst-lowers-threshold.md)
-- [Open: a busy desk is named above 5%](busy-desk-is-named.md)
+- [Limit: a busy desk is named above 5%](busy-desk-is-named.md)
 - [A busy host failed the relay test](busy-host-fails-relay-test.md)
 - [Hidden canaries caused a false retention gap](canaries-cause-false-gap.md)
 - [A retention gap counted canaries as deleted tips](canaries-count-as-deleted-tips.md)
@@ -436,6 +436,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A feed whose predecessor the chain had lost stayed pending without end](orphaned-feed-stays-pending.md)
 - [200 orphans a second caused strict mode](orphans-counted-repeatedly.md)
 - [The orphans of one member blocked an honest channel](orphans-fill-repair-slots.md)
+- [A fault test offered its orphans too slowly on a loaded machine](orphans-test-offers-too-slowly.md)
 - [At a returning desk, a new tip waited for the history of other channels](other-channels-delay-a-new-tip.md)
 - [A program that kept the disk full took the erasure's reserve](other-writer-takes-erasure-reserve.md)
 - [Open: attempts can still show that a tip's desk went down](outage-shows-in-attempts.md)
@@ -515,6 +516,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A refused `retract` or `correct` spent the tip's budget](refused-amendment-spends-budget.md)
 - [On a nearly full disk, a feed's refused submissions blocked erasures](refused-feed-blocks-erasure.md)
 - [`pin add` and `pin remove` reported a stored change as not stored](refused-pin-change-is-stored.md)
+- [Open: relays that the thief's service has refused block the steps after a break-in](refused-relays-block-break-in-steps.md)
 - [On a full disk, a channel's closure failed together with a refused tip](refused-tip-fails-closure.md)
 - [One changed bit dropped desks from the registry without an error](registry-damage-is-silent.md)
 - [Inviting an expired desk again erased its `relay=no`, domain and email](reinvitation-drops-relay-bar.md)
@@ -776,7 +778,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: a tip that the previous release has retracted can be corrected](upgrade-forgets-retraction.md)
 - [After the upgrade, the service signed parameters that break P4 in its own model](upgrade-keeps-unsafe-overrides.md)
 - [After an upgrade, one relay released a roster to new relays](upgrade-lacks-relay-count.md)
-- [Open: a desk that runs only while it sends is named](uptime-names-sender.md)
+- [Limit: a desk that runs only while it sends is named](uptime-names-sender.md)
 - [A restarted sender failed its tips after an epoch had voided its channel's latest listing](void-listing-fails-channel.md)
 - [The inbox of a waiting node said that no tip matched](waiting-inbox-denies-stored-tips.md)
 - [A node that waited for its new key denied a stored tip](waiting-node-denies-stored-tip.md)

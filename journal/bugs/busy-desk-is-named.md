@@ -1,4 +1,4 @@
-# Open: a busy desk is named above 5%
+# Limit: a busy desk is named above 5%
 
 **Found by** a review of the merging tree.
 

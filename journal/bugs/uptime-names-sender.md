@@ -1,4 +1,4 @@
-# Open: a desk that runs only while it sends is named
+# Limit: a desk that runs only while it sends is named
 
 The threat model lists this leak, and `scenarios/controls/leave-on-accept.toml` shows it. The page on erasure nevertheless advised stopping the node right after "accepted".
 
