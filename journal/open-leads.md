@@ -38,14 +38,14 @@ From reading:
 
 ## From random schedules
 
-- Seeds 95000104 and 95000328 break P5 by answers 42 and 46 s after the last fault, also at 7aed05ae. Both have clocks that differ by seconds, and 95000328 passes without that, so [the slow agreement of clocks](bugs/spread-clocks-delay-cold-start.md) is the probable cause. Neither is traced.
+- Seeds 95000104 and 95000328 break P5 by answers 42 and 46 s after the last fault, also at 7aed05ae. Both have clocks that differ by seconds, and pass without that, so [the slow agreement of clocks](bugs/spread-clocks-delay-cold-start.md) is the probable cause. Neither is traced.
 - Seed 94000173 answers one tip 31 s after the last fault, after a burst on uplinks of 3 Mbit/s. It resembles [the known stall](bugs/saturated-uplinks-stall-the-chain.md), and is not traced.
 - Seed 91000400 awaits a deferral of hours under flooding colluders, and its process was killed on a machine with 32 GiB. Its live heap grew steadily, probably with the simulated logs.
 
 ## From the fault tests
 
 - The service chooses a roster's activation before it lists and stores it. On an overloaded machine, it once published a roster a second after its activation, with a delay of 3 s. The default delays are 20 s or more. No test shows that.
-- `SlowAndNewDesksAfterAPeak` missed its 15 s once, at a load average of about 200 on 32 cores.
+- `SlowAndNewDesksAfterAPeak` missed its 15 s once, at a load average of about 200 on 32 cores. It passed on a quieter machine.
 
 ## Not run
 
