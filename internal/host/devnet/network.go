@@ -183,6 +183,7 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 	}
 	derivePublicKeys(memberSeeds, members)
 	parameters := roster.NewDefaultParameters(spec.NodeCount)
+	parameters.NotAnonymous = 1 // Whoever has the directory or the shared seed has every member's key.
 	if spec.EditRoster != nil {
 		spec.EditRoster(&parameters, members)
 	}
