@@ -16,6 +16,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/store"
 )
 
@@ -60,11 +61,11 @@ func readEpoch(path string, operator keys.OperatorPublic) (*chain.Epoch, error) 
 }
 
 func (record Record) write(epoch *chain.Epoch) error {
-	return store.WriteFileAtomically(record.getPath(RecordFileName), epoch.Bytes(), config.SecretFileMode)
+	return diskio.WriteFileAtomically(record.getPath(RecordFileName), epoch.Bytes(), config.SecretFileMode)
 }
 
 func (record Record) lock() (io.Closer, error) {
-	lock, err := store.LockFile(record.getPath(lockFileName))
+	lock, err := diskio.LockFile(record.getPath(lockFileName))
 	if err != nil {
 		return nil, fmt.Errorf("another command is appointing directories: %w", err)
 	}
@@ -98,7 +99,7 @@ func (record Record) CreateFirstEpoch(operator keys.OperatorPrivate, members []F
 	base := chain.Header{FirstOpenHour: message.GetHour(clock.Network(time.Now().Add(-firstEpochClockTolerance).UnixNano()))}
 	epoch, err := chain.SignEpoch(operator, 0, nil, base, chain.IndexInherited, directories)
 	if err == nil {
-		err = store.WriteFileAtomically(record.getPath(firstEpochFileName), epoch.Bytes(), config.SecretFileMode)
+		err = diskio.WriteFileAtomically(record.getPath(firstEpochFileName), epoch.Bytes(), config.SecretFileMode)
 	}
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/store"
 )
 
@@ -39,10 +40,10 @@ func (operator *Operator) Backup(path string) error {
 	}
 	for _, file := range files {
 		destination := filepath.Join(path, file.name)
-		if err := store.CreateDirectory(filepath.Dir(destination)); err != nil {
+		if err := diskio.CreateDirectory(filepath.Dir(destination)); err != nil {
 			return err
 		}
-		if err := store.WriteFileAtomically(destination, file.content, config.SecretFileMode); err != nil {
+		if err := diskio.WriteFileAtomically(destination, file.content, config.SecretFileMode); err != nil {
 			return err
 		}
 	}
@@ -190,13 +191,13 @@ func (operator *Operator) isRolledBack(revision uint64) (bool, error) {
 // prepareRevision precedes a commit, so that a full disk fails the transaction as a whole.
 func (operator *Operator) prepareRevision(revision uint64) error {
 	text := fmt.Appendln(nil, revision)
-	return store.WriteFileAtomically(operator.getPath(revisionDraftFileName), text, config.SecretFileMode)
+	return diskio.WriteFileAtomically(operator.getPath(revisionDraftFileName), text, config.SecretFileMode)
 }
 
 // recordRevision follows a commit, so a crash leaves the file behind and never ahead.
 // An error has the same effect, and the next commit repairs it.
 func (operator *Operator) recordRevision() {
-	_ = store.RenameFile(operator.getPath(revisionDraftFileName), operator.getPath(revisionFileName))
+	_ = diskio.RenameFile(operator.getPath(revisionDraftFileName), operator.getPath(revisionFileName))
 }
 
 // markRestored cancels every invitation, and every join whose node has not run. Any of

@@ -18,7 +18,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/host/desk"
 	"treecast/internal/host/diagnosis"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/wait"
 )
 
@@ -302,7 +302,7 @@ func (operator *Operator) isServeLockFree() bool {
 	if _, err := os.Stat(path); err != nil {
 		return errors.Is(err, fs.ErrNotExist)
 	}
-	lock, err := store.LockFile(path)
+	lock, err := diskio.LockFile(path)
 	if err == nil {
 		_ = lock.Close()
 	}

@@ -27,7 +27,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 // DefaultPort is the directory node's port for peers.
@@ -158,10 +158,10 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 	if err := operator.checkHoldsNoNetwork(); err != nil {
 		return Network{}, err
 	}
-	if err := store.CreateDirectory(filepath.Dir(operator.GetNodeConfigFile())); err != nil {
+	if err := diskio.CreateDirectory(filepath.Dir(operator.GetNodeConfigFile())); err != nil {
 		return Network{}, err
 	}
-	lock, err := store.LockFile(operator.getPath(serveLockFileName))
+	lock, err := diskio.LockFile(operator.getPath(serveLockFileName))
 	if err != nil {
 		return Network{}, fmt.Errorf("%s is in use: %w", operator.path, err)
 	}
@@ -194,10 +194,10 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 // writeOperatorKey first stores the digest of content, which marks the key as unused until the registry exists.
 func (operator *Operator) writeOperatorKey(content []byte) error {
 	digest := sha256.Sum256(content)
-	if err := store.WriteFileAtomically(operator.getPath(unusedKeyFileName), digest[:], config.SecretFileMode); err != nil {
+	if err := diskio.WriteFileAtomically(operator.getPath(unusedKeyFileName), digest[:], config.SecretFileMode); err != nil {
 		return err
 	}
-	return store.WriteFileAtomically(operator.GetOperatorKeyFile(), content, config.SecretFileMode)
+	return diskio.WriteFileAtomically(operator.GetOperatorKeyFile(), content, config.SecretFileMode)
 }
 
 func (operator *Operator) checkHoldsNoNetwork() error {

@@ -15,7 +15,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -160,7 +160,7 @@ func (operator *Operator) createRegistry(network Network, fill func(*registry) e
 		return err
 	}
 	operator.renewStamp()
-	return store.WriteFileAtomically(operator.getPath(registryFileName), content, config.SecretFileMode)
+	return diskio.WriteFileAtomically(operator.getPath(registryFileName), content, config.SecretFileMode)
 }
 
 // view runs read on a consistent state.

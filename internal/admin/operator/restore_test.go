@@ -12,7 +12,7 @@ import (
 
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/testutil/knownbug"
 )
 
@@ -20,7 +20,7 @@ import (
 func (f *fixture) takeSnapshot() *fixture {
 	path := f.path
 	// A copy within the kernel's tick would have the same birth time.
-	for birthTime := store.ReadBirthTime(f.getPath(stampFileName)); path == f.path || birthTime != 0 && birthTime == store.ReadBirthTime(filepath.Join(path, stampFileName)); {
+	for birthTime := diskio.ReadBirthTime(f.getPath(stampFileName)); path == f.path || birthTime != 0 && birthTime == diskio.ReadBirthTime(filepath.Join(path, stampFileName)); {
 		path = f.t.TempDir()
 		checkNoError(f.t, os.CopyFS(path, os.DirFS(f.path)))
 	}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 func TestRevocationNeedsFreshEvidenceFromTheNetwork(t *testing.T) {
@@ -30,7 +30,7 @@ func TestRevocationNeedsFreshEvidenceFromTheNetwork(t *testing.T) {
 		_, err := state.Create(Addresses{Directory: netip.AddrPortFrom(address.Addr(), address.Port()-metricsPortOffset)})
 		checkNoError(t, err)
 		checkError(t, state.CheckPublisher(t.Context()), "does not use the state directory")
-		lock, err := store.LockFile(state.getPath(serveLockFileName))
+		lock, err := diskio.LockFile(state.getPath(serveLockFileName))
 		checkNoError(t, err)
 		t.Cleanup(func() { _ = lock.Close() })
 		timeout := time.Second

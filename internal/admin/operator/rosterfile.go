@@ -15,6 +15,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/store"
 )
 
@@ -38,7 +39,7 @@ func (operator *Operator) readRoster(operatorKey keys.OperatorPublic) (*roster.R
 
 func (operator *Operator) writeRoster(signed *roster.Roster) error {
 	defer runtime.KeepAlive(signed)
-	return store.WriteFileAtomically(operator.GetRosterFile(), signed.Bytes(), config.SecretFileMode)
+	return diskio.WriteFileAtomically(operator.GetRosterFile(), signed.Bytes(), config.SecretFileMode)
 }
 
 // repairRosterFile replaces a missing or damaged file with newest, unless that is nil.

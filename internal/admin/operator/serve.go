@@ -21,7 +21,7 @@ import (
 	"treecast/internal/host/config"
 	"treecast/internal/host/daemon"
 	"treecast/internal/host/desk"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/transport"
 )
 
@@ -82,7 +82,7 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 			return err
 		}
 	}
-	lock, err := store.LockFile(operator.getPath(serveLockFileName))
+	lock, err := diskio.LockFile(operator.getPath(serveLockFileName))
 	if err != nil {
 		return fmt.Errorf("\"treecast operator serve\" is already running on %s: %w", operator.path, err)
 	}

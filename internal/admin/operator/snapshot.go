@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 // The network contradicts a snapshot only if a roster has followed it. The host has two further signs: a copied
@@ -36,7 +36,7 @@ func (operator *Operator) renewStamp() {
 	path := operator.getPath(stampFileName)
 	_ = os.Remove(path)
 	if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, config.SecretFileMode); err == nil {
-		_, _ = file.WriteString(strconv.FormatInt(store.ReadBirthTime(path), 10))
+		_, _ = file.WriteString(strconv.FormatInt(diskio.ReadBirthTime(path), 10))
 		_ = file.Close()
 	}
 }
@@ -51,9 +51,9 @@ func (operator *Operator) mayBeSnapshot(network Network) bool {
 		// Earlier releases wrote no stamp. A copy from an archive is younger than its modification time.
 		registryFile := operator.getPath(registryFileName)
 		info, err := os.Stat(registryFile)
-		return err == nil && store.ReadBirthTime(registryFile) > info.ModTime().UnixNano()
+		return err == nil && diskio.ReadBirthTime(registryFile) > info.ModTime().UnixNano()
 	}
-	return string(text) != strconv.FormatInt(store.ReadBirthTime(path), 10)
+	return string(text) != strconv.FormatInt(diskio.ReadBirthTime(path), 10)
 }
 
 // markSnapshot suspends all invitations. A registry without a roster also needs Recover, because

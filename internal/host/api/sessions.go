@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 // SessionDirectorySuffix follows the path of a node's key file in that of its sessions' directory.
@@ -137,7 +137,7 @@ func (table *sessionTable) trimLocked(maxCount int) {
 	_ = table.loadLocked()
 	for len(table.records) > maxCount || len(table.records) > 0 && table.records[0].isExpired() {
 		path := table.getPath(table.records[0])
-		table.queueWriteLocked(func() error { return store.RemoveFile(path) })
+		table.queueWriteLocked(func() error { return diskio.RemoveFile(path) })
 		table.records = table.records[1:]
 	}
 }
@@ -158,8 +158,8 @@ func (table *sessionTable) loadLocked() error {
 		if isWellFormed && !stored.isRevoked && table.hasOtherPrefix(stored) {
 			validPath := table.getPath(stored)
 			stored.isRevoked = true
-			_ = store.RemoveFile(validPath)                                  // The next start repeats it.
-			_ = store.WriteFileAtomically(table.getPath(stored), nil, 0o600) // The revocation holds without this file.
+			_ = diskio.RemoveFile(validPath)                                  // The next start repeats it.
+			_ = diskio.WriteFileAtomically(table.getPath(stored), nil, 0o600) // The revocation holds without this file.
 		}
 		switch index := table.findLocked(stored.id); {
 		case !isWellFormed:
@@ -167,7 +167,7 @@ func (table *sessionTable) loadLocked() error {
 			table.records = append(table.records, stored)
 		case stored.isRevoked: // A restored copy of the session's file sorts before this one.
 			table.records[index] = stored
-			table.queueWriteLocked(func() error { return store.RemoveFile(table.getPath(sessionRecord{session: stored.session})) })
+			table.queueWriteLocked(func() error { return diskio.RemoveFile(table.getPath(sessionRecord{session: stored.session})) })
 		}
 	}
 	slices.SortStableFunc(table.records, func(a, b sessionRecord) int { return cmp.Compare(a.expiry, b.expiry) })
@@ -213,7 +213,7 @@ func (table *sessionTable) addSession(created session) *sessionWrite {
 	table.records = append(table.records, record)
 	table.scheduleExpiryLocked()
 	return table.queueWriteLocked(func() error {
-		return errors.Join(store.CreateDirectory(table.directory), store.WriteFileAtomically(table.getPath(record), []byte(table.prefix), 0o600))
+		return errors.Join(diskio.CreateDirectory(table.directory), diskio.WriteFileAtomically(table.getPath(record), []byte(table.prefix), 0o600))
 	})
 }
 
@@ -229,8 +229,8 @@ func (table *sessionTable) revokeSession(id string) (write *sessionWrite, err er
 	table.records[index].isRevoked = true
 	record := table.records[index]
 	return table.queueWriteLocked(func() error {
-		err := store.RemoveFile(table.getPath(sessionRecord{session: record.session}))
-		_ = store.WriteFileAtomically(table.getPath(record), nil, 0o600) // The revocation holds without this file.
+		err := diskio.RemoveFile(table.getPath(sessionRecord{session: record.session}))
+		_ = diskio.WriteFileAtomically(table.getPath(record), nil, 0o600) // The revocation holds without this file.
 		return err
 	}), nil
 }

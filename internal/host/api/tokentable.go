@@ -18,7 +18,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/host/apitls"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -88,7 +88,7 @@ func (table *tokenTable) loadLocked() error {
 			record := newTokenRecord(stored.NamedToken, [sha256.Size]byte(digest))
 			records[record.digest] = record
 		default: // A change of api_token has revoked it, which the return of the earlier one must not undo.
-			_ = store.RemoveFile(filepath.Join(table.directory, file.Name())) // The next start repeats it.
+			_ = diskio.RemoveFile(filepath.Join(table.directory, file.Name())) // The next start repeats it.
 		}
 	}
 	table.recordsByDigest = records
@@ -136,8 +136,8 @@ func (table *tokenTable) createToken(name string, scopes []client.Scope) (client
 	created := client.NamedToken{Name: name, Scopes: scopes, CreatedAt: time.Now().UTC().Truncate(time.Second)}
 	record := newTokenRecord(created, sha256.Sum256([]byte(secret)))
 	content, _ := json.Marshal(tokenFile{created, table.prefix}) // These types cannot fail.
-	if err := errors.Join(store.CreateDirectory(table.directory), store.WriteFileAtomically(table.getPath(record), content, 0o600)); err != nil {
-		_ = store.RemoveFile(table.getPath(record)) // Nobody has the secret of a file that remains.
+	if err := errors.Join(diskio.CreateDirectory(table.directory), diskio.WriteFileAtomically(table.getPath(record), content, 0o600)); err != nil {
+		_ = diskio.RemoveFile(table.getPath(record)) // Nobody has the secret of a file that remains.
 		return client.NamedToken{}, newError(client.CodeStorageFailed, "the token is not created: %v", err)
 	}
 	table.mutex.Lock()
@@ -161,7 +161,7 @@ func (table *tokenTable) revokeToken(name string) error {
 		record.revoke()
 	}
 	for _, record := range records {
-		if err := store.RemoveFile(table.getPath(record)); err != nil {
+		if err := diskio.RemoveFile(table.getPath(record)); err != nil {
 			return newError(client.CodeStorageFailed, "the token is revoked only until the node restarts, so repeat the request: %v", err)
 		}
 		table.mutex.Lock()

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 // watchRemovalFileName is that of the removalCounter's file within the sessions' directory.
@@ -27,7 +27,7 @@ func loadRemovalCounter(sessionDirectory string) removalCounter {
 
 func (counter *removalCounter) addRemoval() {
 	counter.count++
-	if store.CreateDirectory(filepath.Dir(counter.path)) == nil {
-		_ = store.WriteFileAtomically(counter.path, strconv.AppendUint(nil, counter.count, 10), 0o600) // A full disk must not prevent the erasure.
+	if diskio.CreateDirectory(filepath.Dir(counter.path)) == nil {
+		_ = diskio.WriteFileAtomically(counter.path, strconv.AppendUint(nil, counter.count, 10), 0o600) // A full disk must not prevent the erasure.
 	}
 }

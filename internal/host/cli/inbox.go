@@ -15,7 +15,7 @@ import (
 	"treecast/client"
 	"treecast/internal/host/apitls"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/web"
 )
 
@@ -75,7 +75,7 @@ func writeInboxPage(settings config.Node, sessionToken string) (string, error) {
 }
 
 func writeInboxFile(directory string, settings config.Node, sessionToken string) (string, error) {
-	if err := store.CreateDirectory(directory); err != nil {
+	if err := diskio.CreateDirectory(directory); err != nil {
 		return "", err
 	}
 	name := "inbox-" + strings.ReplaceAll(settings.APIAddress.String(), ":", "-")
@@ -85,7 +85,7 @@ func writeInboxFile(directory string, settings config.Node, sessionToken string)
 	}
 	path := filepath.Join(directory, name+".html")
 	pageURL := url.URL{Scheme: "file", Path: "/" + strings.TrimPrefix(filepath.ToSlash(path), "/")}
-	return pageURL.String(), store.WriteFileAtomically(path, web.BuildStandalonePage(settings.APIURL(), sessionToken), 0o600)
+	return pageURL.String(), diskio.WriteFileAtomically(path, web.BuildStandalonePage(settings.APIURL(), sessionToken), 0o600)
 }
 
 func newBrowserCommand(pageURL string) *exec.Cmd {

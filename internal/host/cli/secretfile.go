@@ -18,7 +18,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/host/conversation"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -148,7 +148,7 @@ func createSecretFile(path, suffix string, mayExist bool) (secretFile, error) {
 	case err != nil:
 		return file, err
 	}
-	if err := errors.Join(writeLines(output, content), store.SyncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(writeLines(output, content), diskio.SyncDirectory(filepath.Dir(path))); err != nil {
 		return file, errors.Join(err, os.Remove(path))
 	}
 	return file, nil
@@ -224,7 +224,7 @@ func (file secretFile) recordOutcome(submission client.Submission, receipt clien
 func (file secretFile) restoreContent() {
 	output, err := os.OpenFile(file.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err == nil {
-		err = errors.Join(writeLines(output, file.content), store.SyncDirectory(filepath.Dir(file.path)))
+		err = errors.Join(writeLines(output, file.content), diskio.SyncDirectory(filepath.Dir(file.path)))
 	}
 	if _, statErr := os.Stat(file.path); statErr != nil {
 		printRisk(fmt.Sprintf("the secret's file is gone and cannot be written again: %v", err))

@@ -17,7 +17,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/transport"
 )
 
@@ -273,7 +273,7 @@ func TestSubmitReportsOnlyStoredOutcomes(t *testing.T) {
 
 func TestWriteWithAnUnknownOutcomeIsRepeatedUntilItSucceeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, backend, _ := startBackend(t, fmt.Errorf("sync: %w", store.ErrOutcomeUnknown))
+		ctx, backend, _ := startBackend(t, fmt.Errorf("sync: %w", diskio.ErrOutcomeUnknown))
 		start := time.Now()
 		receipt, err := backend.Submit(ctx, submission, time.Time{}, 0)
 		if err != nil || receipt.State != outbox.StatePending || time.Since(start) != faultDuration+outbox.WriteInterval {

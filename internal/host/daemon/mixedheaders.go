@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"treecast/internal/core/relay"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -82,7 +82,7 @@ func (file *headerFile) appendHeaders(prefixes []relay.HeaderPrefix, needsSync b
 	if err = errors.Join(err, output.Close()); err != nil || !isFull {
 		return err
 	}
-	return store.RenameFile(file.path, file.path+previousFileSuffix)
+	return diskio.RenameFile(file.path, file.path+previousFileSuffix)
 }
 
 func (file *headerFile) syncOutput(output *os.File, isNew bool) error {
@@ -92,5 +92,5 @@ func (file *headerFile) syncOutput(output *os.File, isNew bool) error {
 	if err := output.Sync(); err != nil || !isNew {
 		return err
 	}
-	return store.SyncDirectory(filepath.Dir(file.path))
+	return diskio.SyncDirectory(filepath.Dir(file.path))
 }

@@ -12,7 +12,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -130,7 +130,7 @@ func (writer *outboxWriter) startRetryTimer() <-chan time.Time {
 // could be false, so the core waits until a rewrite of that snapshot succeeds.
 func (writer *outboxWriter) storeSnapshot(snapshot *outbox.Snapshot) {
 	err := writer.writeSnapshot(snapshot, false)
-	if writer.isOutcomeUnknown = errors.Is(err, store.ErrOutcomeUnknown); err == nil || writer.isOutcomeUnknown {
+	if writer.isOutcomeUnknown = errors.Is(err, diskio.ErrOutcomeUnknown); err == nil || writer.isOutcomeUnknown {
 		writer.stored = snapshot
 	}
 	if writer.isOutdated = err != nil; !writer.isOutcomeUnknown {
@@ -174,7 +174,7 @@ func (writer *outboxWriter) beginWrite(snapshot *outbox.Snapshot, isLast bool, p
 func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, isLast bool) error {
 	concealed := writer.beginWrite(snapshot, isLast, rand.Reader)
 	err := writer.writeOutbox(concealed)
-	if err != nil && len(concealed.Sealed) > writer.sealedCount && !errors.Is(err, store.ErrOutcomeUnknown) {
+	if err != nil && len(concealed.Sealed) > writer.sealedCount && !errors.Is(err, diskio.ErrOutcomeUnknown) {
 		concealed = writer.beginWrite(snapshot, isLast, nil)
 		err = writer.writeOutbox(concealed)
 	}

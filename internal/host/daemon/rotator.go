@@ -17,7 +17,7 @@ import (
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/wait"
 )
 
@@ -153,7 +153,7 @@ func (rotator *keyRotator) storeKeyring(keyring rotation.Keyring) error {
 		return errors.New("key_file now holds another member's key; restart the node")
 	}
 	next := config.MemberSecrets{LongTermSeed: previous.LongTermSeed, Keyring: keyring}
-	if err := store.WriteFileAtomically(path, next.Format(), 0o600); err != nil {
+	if err := diskio.WriteFileAtomically(path, next.Format(), 0o600); err != nil {
 		return err
 	}
 	rotator.mutex.Lock()

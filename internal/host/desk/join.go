@@ -29,7 +29,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/transport"
 )
 
@@ -109,7 +109,7 @@ func SaveSettings(configFile string, settings config.Node) error {
 	if err != nil {
 		return err
 	}
-	return store.WriteFileAtomically(configFile, text, config.SecretFileMode)
+	return diskio.WriteFileAtomically(configFile, text, config.SecretFileMode)
 }
 
 // CreateKey durably writes a new key file, and returns its key.
@@ -118,7 +118,7 @@ func CreateKey(keyFile string) (keys.MemberPrivate, error) {
 	_, _ = rand.Read(seed[:]) // crypto/rand.Read never fails.
 	return keys.NewMemberPrivate(
 			seed,
-		), store.WriteFileAtomically(
+		), diskio.WriteFileAtomically(
 			keyFile,
 			config.FormatMemberKey(seed),
 			config.SecretFileMode,
@@ -135,10 +135,10 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err := config.CheckOwner(options.ConfigFile); err != nil {
 		return JoinResult{}, err
 	}
-	if err := store.CreateDirectory(filepath.Dir(options.ConfigFile)); err != nil {
+	if err := diskio.CreateDirectory(filepath.Dir(options.ConfigFile)); err != nil {
 		return JoinResult{}, err
 	}
-	lock, err := store.LockFile(options.ConfigFile + ".lock")
+	lock, err := diskio.LockFile(options.ConfigFile + ".lock")
 	if err != nil {
 		return JoinResult{}, fmt.Errorf("another join is in progress: %w", err)
 	}

@@ -11,8 +11,8 @@ import (
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
 	"treecast/internal/host/config"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/portmap"
-	"treecast/internal/host/store"
 )
 
 // joinAttempt is the outcome of one join request.
@@ -56,7 +56,7 @@ func (options *JoinOptions) requestJoin(ctx context.Context, invitation enrollme
 			return attempt.response, attempt.err
 		}
 	}
-	if err := store.WriteFileAtomically(options.gatewayFile, []byte(gateway.String()), config.SecretFileMode); err != nil {
+	if err := diskio.WriteFileAtomically(options.gatewayFile, []byte(gateway.String()), config.SecretFileMode); err != nil {
 		return first.response, err
 	}
 	remove, err := portmap.Mapping{Gateway: gateway, ExternalPort: options.Port, InternalPort: listenAddress.Port(), Owner: options.mappingOwner}.Add(ctx)

@@ -12,7 +12,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 // supersededInfix marks a key that was pending at a later join. A roster may list it all the same.
@@ -45,11 +45,11 @@ func replacePendingKey(settings config.Node, draftFile string) error {
 		identity := member.Public().Identity
 		supersededFile := fmt.Sprintf("%s%s%x", settings.KeyFile, supersededInfix, identity[:8])
 		// The running node may have promoted the key meanwhile.
-		if err := store.RenameFile(pendingFile, supersededFile); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := diskio.RenameFile(pendingFile, supersededFile); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
-	if err := store.RenameFile(draftFile, pendingFile); err != nil {
+	if err := diskio.RenameFile(draftFile, pendingFile); err != nil {
 		return err
 	}
 	for _, path := range listKeyFiles(settings, draftInfix) {
@@ -88,7 +88,7 @@ func promoteKey(settings config.Node, identity keys.IdentityPublic) error {
 			}
 		}
 	}
-	return store.RenameFile(promoted, settings.KeyFile)
+	return diskio.RenameFile(promoted, settings.KeyFile)
 }
 
 func listsKey(members *roster.Roster, identity keys.IdentityPublic) bool {

@@ -14,7 +14,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/daemon"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/wait"
 )
 
@@ -57,14 +57,14 @@ func savePreviousKey(settings config.Node, next keys.IdentityPublic) error {
 	}
 	defer runtime.KeepAlive(last)
 	previous := GetPreviousSettings(settings)
-	if err := store.CreateDirectory(filepath.Dir(previous.KeyFile)); err != nil {
+	if err := diskio.CreateDirectory(filepath.Dir(previous.KeyFile)); err != nil {
 		return err
 	}
-	if err := store.WriteFileAtomically(previous.RosterFile, last.Bytes(), config.SecretFileMode); err != nil {
+	if err := diskio.WriteFileAtomically(previous.RosterFile, last.Bytes(), config.SecretFileMode); err != nil {
 		return err
 	}
 	content := config.MemberSecrets{LongTermSeed: secrets.LongTermSeed}.Format()
-	return store.WriteFileAtomically(previous.KeyFile, content, config.SecretFileMode)
+	return diskio.WriteFileAtomically(previous.KeyFile, content, config.SecretFileMode)
 }
 
 // confirmKey removes the previous key once a majority answers the node. It returns

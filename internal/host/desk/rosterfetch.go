@@ -17,6 +17,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
 )
@@ -191,5 +192,5 @@ func advanceRosterFile(settings config.Node, next *roster.Roster) error {
 		return nil
 	}
 	defer runtime.KeepAlive(next)
-	return store.WriteFileAtomically(settings.RosterFile, next.Bytes(), config.SecretFileMode)
+	return diskio.WriteFileAtomically(settings.RosterFile, next.Bytes(), config.SecretFileMode)
 }

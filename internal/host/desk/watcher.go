@@ -17,6 +17,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
 )
@@ -141,7 +142,7 @@ func (watcher *keyWatcher) checkIn(ctx context.Context, settings config.Node) er
 		if !isRefused {
 			_ = os.Remove(refusalFile)
 		} else if !isStored {
-			_ = store.WriteFileAtomically(refusalFile, watcher.key.Identity[:], config.SecretFileMode)
+			_ = diskio.WriteFileAtomically(refusalFile, watcher.key.Identity[:], config.SecretFileMode)
 		}
 		watcher.isRefused.Store(isRefused)
 		watcher.isRefusalConfirmed.Store(isRefused)

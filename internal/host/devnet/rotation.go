@@ -12,7 +12,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/wait"
 )
 
@@ -82,5 +82,5 @@ func (network *Network) publishOffers(queue *rotation.Queue, now time.Time) erro
 	if err != nil {
 		return err
 	}
-	return store.WriteFileAtomically(filepath.Join(network.Directory, rosterFileName), signed.Bytes(), 0o600)
+	return diskio.WriteFileAtomically(filepath.Join(network.Directory, rosterFileName), signed.Bytes(), 0o600)
 }

@@ -9,7 +9,7 @@ import (
 	"os"
 	"slices"
 
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -31,7 +31,7 @@ func openAuthorFile(path string, isNew bool) (authorFile, error) {
 	bits, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && isNew {
 		bits = make([]byte, authorFileSize)
-		err = store.WriteFileAtomically(path, bits, 0o600)
+		err = diskio.WriteFileAtomically(path, bits, 0o600)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return authorFile{}, fmt.Errorf("open the file of author keys: %w", err)

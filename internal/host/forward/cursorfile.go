@@ -9,10 +9,10 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"treecast/internal/host/diskio"
+
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"treecast/internal/host/store"
 )
 
 // cursorFile holds one cursor as a line of text. An absent or empty file means the start of the log.
@@ -26,8 +26,8 @@ type cursorFile struct {
 }
 
 func openCursorFile(path string) (*cursorFile, error) {
-	lock, err := store.LockFile(path + ".lock")
-	if errors.Is(err, store.ErrLocked) {
+	lock, err := diskio.LockFile(path + ".lock")
+	if errors.Is(err, diskio.ErrLocked) {
 		return nil, fmt.Errorf("another process uses the cursor file %s; each webhook needs its own", path)
 	} else if err != nil {
 		return nil, fmt.Errorf("lock the cursor file: %w", err)
@@ -48,7 +48,7 @@ func openCursorFile(path string) (*cursorFile, error) {
 func (file *cursorFile) getCursor() string { return *file.cursor.Load() }
 
 func (file *cursorFile) storeCursor(cursor string) error {
-	if err := store.WriteFileAtomically(file.path, []byte(cursor+"\n"), 0o600); err != nil {
+	if err := diskio.WriteFileAtomically(file.path, []byte(cursor+"\n"), 0o600); err != nil {
 		return fmt.Errorf("write the cursor file: %w", err)
 	}
 	file.cursor.Store(&cursor)

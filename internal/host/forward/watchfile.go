@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/wait"
 )
 
@@ -83,7 +83,7 @@ func (file *watchFile) checkWatches(ctx context.Context) error {
 		return nil
 	}
 	content, _ := json.Marshal(current) // No field can fail.
-	if err := store.WriteFileAtomically(file.path, append(content, '\n'), 0o600); err != nil {
+	if err := diskio.WriteFileAtomically(file.path, append(content, '\n'), 0o600); err != nil {
 		return fmt.Errorf("write the file of watches: %w", err)
 	}
 	file.recorded = current

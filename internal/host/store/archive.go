@@ -15,6 +15,8 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 // The archive has what package conversation needs of the entries that retention has removed.
@@ -23,7 +25,6 @@ import (
 const (
 	archiveDirectoryName = "archive"
 	budgetsName          = "budgets"
-	budgetsMagic         = "TCbudgt\n"
 )
 
 // Archiver copies what must outlast retention from the entries in [first, end). It returns the positions
@@ -171,9 +172,9 @@ func (log *diskLog) writeArchiveFiles(isSelected func(name string, data *[]byte)
 			if data, path := changes[name], log.getArchivePath(name); (data == nil) != isRemoval || !isSelected(name, data) {
 				continue
 			} else if isRemoval {
-				err = removeIfExists(files, path)
-			} else if err = files.makeDirectory(filepath.Dir(path)); err == nil {
-				err = errors.Join(replaceFile(files, path, *data, fileMode), files.syncDirectory(filepath.Dir(log.directory)))
+				err = diskio.RemoveIfExists(files, path)
+			} else if err = files.MakeDirectory(filepath.Dir(path)); err == nil {
+				err = errors.Join(diskio.ReplaceFile(files, path, *data, diskio.FileMode), files.SyncDirectory(filepath.Dir(log.directory)))
 			}
 			if err != nil {
 				return fmt.Errorf("write the archive of amendments: %w", err)
@@ -197,7 +198,7 @@ func (log *diskLog) readArchiveFile(name string) ([]byte, error) {
 	log.archive.mutex.Unlock()
 	switch {
 	case !isChanged:
-		return readFile(log.options.files, log.getArchivePath(name))
+		return diskio.ReadFile(log.options.files, log.getArchivePath(name))
 	case data == nil:
 		return nil, fs.ErrNotExist
 	}
@@ -210,7 +211,7 @@ func (store *Store) ListChunks() (numbers []ChunkNumber, err error) {
 	log.archive.mutex.Lock()
 	changes := maps.Clone(log.archive.changes)
 	log.archive.mutex.Unlock()
-	names, err := log.options.files.listDirectory(log.getArchivePath(""))
+	names, err := log.options.files.ListDirectory(log.getArchivePath(""))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("list the archive of amendments: %w", err)
 	}
@@ -227,7 +228,7 @@ func (store *Store) ListChunks() (numbers []ChunkNumber, err error) {
 // loadChunkSize ignores a failure, which only makes the reserve smaller.
 func (store *Store) loadChunkSize() {
 	if numbers, _ := store.ListChunks(); len(numbers) > 0 {
-		size, _ := getFileSize(store.log.options.files, store.log.getArchivePath(numbers[len(numbers)-1].formatName()))
+		size, _ := diskio.GetFileSize(store.log.options.files, store.log.getArchivePath(numbers[len(numbers)-1].formatName()))
 		store.log.archive.mutex.Lock()
 		defer store.log.archive.mutex.Unlock()
 		store.log.archive.chunkSize = max(store.log.archive.chunkSize, size)
@@ -239,7 +240,9 @@ func (store *Store) ReadChunk(number ChunkNumber, substring []byte) (entries []E
 	data, err := store.log.readArchiveFile(number.formatName())
 	if err == nil {
 		chunk := newPinFile(store.directory, store.log.options)
-		chunk.decodeItem = func(input *decoder, network keys.NetworkID) Entry { return decodePin(input, network, substring) }
+		chunk.decodeItem = func(input *diskformat.Decoder, network keys.NetworkID) Entry {
+			return decodePin(input, network, substring)
+		}
 		entries, err = chunk.decodeItems(data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -264,9 +267,9 @@ func (store *Store) FlushArchive() error { return store.log.flushArchive() }
 // ReadArchivedBudgets returns none if their file is unreadable, because a secret's holder has a count too.
 func (store *Store) ReadArchivedBudgets() ArchivedBudgets {
 	data, _ := store.log.readArchiveFile(budgetsName) // Incomplete data fails its checksum.
-	input := &decoder{}
-	input.remaining, input.err = decodeDocument(budgetsMagic, store.log.options.Network, data)
-	if budgets := (ArchivedBudgets{decodeList[[16]byte](input), decodeList[MaskedAccount](input)}); input.finish() == nil {
+	input := &diskformat.Decoder{}
+	input.Remaining, input.Err = diskformat.DecodeDocument(budgetsFormat, store.log.options.Network, data)
+	if budgets := (ArchivedBudgets{diskformat.DecodeList[[16]byte](input), diskformat.DecodeList[MaskedAccount](input)}); input.Finish() == nil {
 		return budgets
 	}
 	return ArchivedBudgets{}
@@ -274,8 +277,8 @@ func (store *Store) ReadArchivedBudgets() ArchivedBudgets {
 
 // WriteArchivedBudgets replaces their file. Err reports a failure.
 func (store *Store) WriteArchivedBudgets(budgets ArchivedBudgets) {
-	body := appendList(appendList(nil, budgets.Markers), budgets.Accounts)
-	store.log.changeArchiveFile(budgetsName, new(encodeDocument(budgetsMagic, store.log.options.Network, body)))
+	body := diskformat.AppendList(diskformat.AppendList(nil, budgets.Markers), budgets.Accounts)
+	store.log.changeArchiveFile(budgetsName, new(diskformat.EncodeDocument(budgetsFormat, store.log.options.Network, body)))
 }
 
 // GetRemovedUntil returns the append time of the last entry that retention has removed.

@@ -8,10 +8,11 @@ import (
 	"slices"
 
 	"treecast/internal/format/chain"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const (
-	checkpointMagic      = "TCchkpt\n"
 	checkpointNameFormat = "%016x.checkpoints"
 	// positionsPerFile makes about 1,000 files of a day of 200 messages a second.
 	positionsPerFile = 1 << 14
@@ -46,14 +47,14 @@ func (first checkpointFile) getPositions() chain.Range {
 }
 
 func (first checkpointFile) getLocatorOffset(position chain.Position) int64 {
-	return int64(fileHeaderSize) + int64(position-chain.Position(first))*locatorSize
+	return int64(diskformat.HeaderSize) + int64(position-chain.Position(first))*locatorSize
 }
 
 // loadCheckpointRanges finds the stored positions. It reads only the locators that the manifest does not cover.
 func (log *diskLog) loadCheckpointRanges() error {
 	state := &log.checkpoints
 	state.files = map[checkpointFile]syncState{}
-	names, err := log.files.listDirectory(log.directory)
+	names, err := log.files.ListDirectory(log.directory)
 	for _, name := range names {
 		var first chain.Position
 		if _, err := fmt.Sscanf(name, checkpointNameFormat, &first); err != nil || first >= chain.MaxPosition || findCheckpointFile(first).getName() != name {
@@ -78,7 +79,7 @@ func (log *diskLog) loadCheckpointRanges() error {
 func (log *diskLog) loadLocators(source checkpointFile, span chain.Range) {
 	locators := make([]byte, span.Count()*locatorSize)
 	// What cannot be read is zero, and is fetched again.
-	_ = readRange(log.files.fileSystem, log.getPath(source.getName()), source.getLocatorOffset(span.First), locators)
+	_ = diskio.ReadRange(log.files.FileSystem, log.getPath(source.getName()), source.getLocatorOffset(span.First), locators)
 	log.checkpoints.written.Remove(span)
 	for position := span.First; position < span.End; position, locators = position+1, locators[locatorSize:] {
 		if byteOrder.Uint64(locators) != 0 {
@@ -92,14 +93,14 @@ func (log *diskLog) readStoredCheckpoint(query checkpointQuery) (*chain.Checkpoi
 	source := findCheckpointFile(query.position)
 	path := log.getPath(source.getName())
 	var locator [locatorSize]byte
-	if err := readRange(log.files, path, source.getLocatorOffset(query.position), locator[:]); err != nil && !isBadPage(err) {
+	if err := diskio.ReadRange(log.files, path, source.getLocatorOffset(query.position), locator[:]); err != nil && !diskio.IsBadPage(err) {
 		return nil, err
 	}
-	data := make([]byte, min(byteOrder.Uint32(locator[4:]), chain.MaxCheckpointSize+checksumSize))
-	if err := readRange(log.files, path, int64(byteOrder.Uint32(locator[:])), data); err != nil && !isBadPage(err) {
+	data := make([]byte, min(byteOrder.Uint32(locator[4:]), chain.MaxCheckpointSize+diskformat.ChecksumSize))
+	if err := diskio.ReadRange(log.files, path, int64(byteOrder.Uint32(locator[:])), data); err != nil && !diskio.IsBadPage(err) {
 		return nil, err
 	}
-	encoded, _ := verifyChecksum(data, uint32(log.salt))
+	encoded, _ := diskformat.VerifyChecksum(data, uint32(log.salt))
 	if checkpoint, err := chain.ParseCheckpoint(encoded); err == nil && checkpoint.Listed.Contains(query.position) {
 		return checkpoint, nil
 	}
@@ -118,7 +119,7 @@ func (log *diskLog) writeCheckpoints() error {
 	for _, checkpoint := range batch {
 		for target := findCheckpointFile(checkpoint.Listed.First); chain.Position(target) < checkpoint.Listed.End; target += positionsPerFile {
 			err := log.appendCheckpoint(target, checkpoint)
-			if err != nil && !isDiskFull(err) && log.rewriteCheckpointFile(target, false) == nil {
+			if err != nil && !diskio.IsDiskFull(err) && log.rewriteCheckpointFile(target, false) == nil {
 				err = log.appendCheckpoint(target, checkpoint)
 			}
 			if err != nil {
@@ -135,26 +136,26 @@ func (log *diskLog) writeCheckpoints() error {
 }
 
 func (log *diskLog) appendCheckpoint(target checkpointFile, checkpoint *chain.Checkpoint) error {
-	opened, err := log.files.openFile(log.getPath(target.getName()), os.O_RDWR|os.O_CREATE, fileMode)
+	opened, err := log.files.OpenFile(log.getPath(target.getName()), os.O_RDWR|os.O_CREATE, diskio.FileMode)
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(opened) // A lost checkpoint is fetched again.
+	defer diskio.CloseQuietly(opened) // A lost checkpoint is fetched again.
 	log.checkpoints.files[target] = max(log.checkpoints.files[target], fileUnsynced)
-	offset, err := opened.getSize()
+	offset, err := opened.GetSize()
 	if firstOffset := target.getLocatorOffset(target.getPositions().End); err == nil && (offset < firstOffset || offset > maxCheckpointFileSize) {
 		if offset, err = firstOffset, opened.Truncate(0); err == nil {
-			_, err = opened.WriteAt(appendFileHeader(nil, checkpointMagic), 0)
+			_, err = opened.WriteAt(diskformat.AppendHeader(nil, checkpointFormat), 0)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	data := appendChecksum(slices.Clip(checkpoint.Bytes()), 0, uint32(log.salt))
+	data := diskformat.AppendChecksum(slices.Clip(checkpoint.Bytes()), 0, uint32(log.salt))
 	if _, err := opened.WriteAt(data, offset); err != nil {
 		return err
 	}
-	locator, span := appendValue(nil, []uint32{uint32(offset), uint32(len(data))}), checkpoint.Listed.Intersect(target.getPositions())
+	locator, span := diskformat.AppendValue(nil, []uint32{uint32(offset), uint32(len(data))}), checkpoint.Listed.Intersect(target.getPositions())
 	_, err = opened.WriteAt(bytes.Repeat(locator, int(span.Count())), target.getLocatorOffset(span.First))
 	return err
 }
@@ -169,7 +170,7 @@ func (log *diskLog) syncCheckpoints() (chain.RangeSet, error) {
 		if previous == fileSynced {
 			continue
 		}
-		if err := log.syncCheckpointFile(target, previous); err != nil && !isDamage(err) {
+		if err := log.syncCheckpointFile(target, previous); err != nil && !diskio.IsDamage(err) {
 			state.files[target] = fileSyncFailed
 			return nil, fmt.Errorf("sync the checkpoints: %w", err)
 		}
@@ -185,14 +186,14 @@ func (log *diskLog) syncCheckpoints() (chain.RangeSet, error) {
 }
 
 func (log *diskLog) syncCheckpointFile(target checkpointFile, state syncState) error {
-	opened, err := log.files.openFile(log.getPath(target.getName()), os.O_RDWR, 0)
+	opened, err := log.files.OpenFile(log.getPath(target.getName()), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	if state == fileSyncFailed {
 		err = log.rewriteCheckpointFile(target, true)
 	}
-	return errors.Join(err, opened.syncData(), opened.Close(), log.files.syncDirectory(log.directory))
+	return errors.Join(err, opened.SyncData(), opened.Close(), log.files.SyncDirectory(log.directory))
 }
 
 // rewriteCheckpointFile overwrites the bad pages with zeros, because the system must read a page before it can write a
@@ -200,14 +201,14 @@ func (log *diskLog) syncCheckpointFile(target checkpointFile, state syncState) e
 func (log *diskLog) rewriteCheckpointFile(target checkpointFile, includesIntact bool) error {
 	const maxPageSize = 64 << 10
 	path := log.getPath(target.getName())
-	opened, err := log.files.openFile(path, os.O_RDWR, 0)
+	opened, err := log.files.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(opened) // The caller syncs the file.
-	size, err := opened.getSize()
+	defer diskio.CloseQuietly(opened) // The caller syncs the file.
+	size, err := opened.GetSize()
 	for offset, buffer := int64(0), make([]byte, maxPageSize); err == nil && offset < size; offset += maxPageSize {
-		if err = readRange(log.files, path, offset, buffer); isBadPage(err) {
+		if err = diskio.ReadRange(log.files, path, offset, buffer); diskio.IsBadPage(err) {
 			_, err = opened.WriteAt(buffer, offset)
 		} else if err == nil && includesIntact {
 			_, err = opened.WriteAt(buffer[:min(maxPageSize, size-offset)], offset)
@@ -225,7 +226,7 @@ func (log *diskLog) deleteDroppedCheckpoints() error {
 	state.mutex.Unlock()
 	for target := range state.files {
 		if target.getPositions().End <= floor {
-			if err := removeIfExists(log.files, log.getPath(target.getName())); err != nil {
+			if err := diskio.RemoveIfExists(log.files, log.getPath(target.getName())); err != nil {
 				return fmt.Errorf("delete old checkpoints: %w", err)
 			}
 			delete(state.files, target)

@@ -13,6 +13,9 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 const checkpointSuffix = ".checkpoints"
@@ -43,7 +46,7 @@ func TestUrgentProgressSurvivesAPowerLoss(t *testing.T) {
 		disk.Log().SetProgress(newFullProgress(), false) // It may replace the urgent value, but must not delay it.
 		advanceTime(time.Second)
 		killStore(t, disk.Store, disk.files)
-		disk.files.losePower(1)
+		disk.files.LosePower(1)
 		disk.reopenStore()
 		if stored := disk.Log().StoredProgress(); !reflect.DeepEqual(stored, newFullProgress()) {
 			t.Errorf("the Progress is %+v; expected %+v", stored, newFullProgress())
@@ -53,7 +56,7 @@ func TestUrgentProgressSurvivesAPowerLoss(t *testing.T) {
 
 func TestCheckpointsAreReplacedKeptOverAKillAndDropped(t *testing.T) {
 	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
-		syncCount := disk.files.getCounts()[operationSync]
+		syncCount := disk.files.GetCounts()[disktest.OperationSync]
 		for _, first := range []chain.Position{3 * positionsPerFile, positionsPerFile - 5, 0} {
 			disk.Log().PutCheckpoint(newCheckpoint(1, first, 10))
 		}
@@ -62,21 +65,21 @@ func TestCheckpointsAreReplacedKeptOverAKillAndDropped(t *testing.T) {
 		disk.Log().PutCheckpoint(newCheckpoint(2, positionsPerFile-5, 20))
 		advanceTime(time.Second)
 		requireEqual(t, "epoch after the replacement", readCheckpoint(t, disk.Log(), positionsPerFile).Epoch, 2)
-		requireEqual(t, "sync count", disk.files.getCounts()[operationSync], syncCount)
+		requireEqual(t, "sync count", disk.files.GetCounts()[disktest.OperationSync], syncCount)
 
 		killStore(t, disk.Store, disk.files)
 		disk.reopenStore()
 		requireEqual(t, "ranges", fmt.Sprint(disk.Log().ListCheckpointRanges()), "[{0 10} {16379 16399} {49152 49162}]")
 		disk.Log().DropCheckpointsBefore(positionsPerFile + 1)
 		advanceTime(time.Second)
-		requireEqual(t, "file count", len(disk.files.findPaths(checkpointSuffix)), 2)
+		requireEqual(t, "file count", len(disk.files.FindPaths(checkpointSuffix)), 2)
 		requireEqual(t, "epoch at the floor", readCheckpoint(t, disk.Log(), positionsPerFile+1).Epoch, 2)
 	})
 }
 
 func TestFailingDiskBoundsTheCheckpointsInMemoryAndHidesNone(t *testing.T) {
 	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
-		disk.files.failOperation(operationWrite, syscall.ENOSPC)
+		disk.files.FailOperation(disktest.OperationWrite, syscall.ENOSPC)
 		for index := range chain.Position(100) {
 			disk.Log().PutCheckpoint(newCheckpoint(1, index*2000, 2000))
 		}
@@ -86,25 +89,25 @@ func TestFailingDiskBoundsTheCheckpointsInMemoryAndHidesNone(t *testing.T) {
 		advanceTime(2 * time.Second)
 		_, err := disk.Log().ReadCheckpoint(2000)
 		requireError(t, err, syscall.ENOMEM)
-		disk.files.setFault(nil)
+		disk.files.SetFault(nil)
 		requireEqual(t, "first position", readCheckpoint(t, disk.Log(), 2000).Listed.First, 2000)
 	})
 }
 
 // badPageFileSystem fails the reads and the partial writes of one page of the checkpoint files, until that is overwritten as a whole.
 type badPageFileSystem struct {
-	fileSystem
+	diskio.FileSystem
 	pageOffset int64
 	isRepaired *atomic.Bool
 }
 
 type badPageFile struct {
-	file
+	diskio.File
 	files badPageFileSystem
 }
 
-func (files badPageFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
-	opened, err := files.fileSystem.openFile(path, flag, mode)
+func (files badPageFileSystem) OpenFile(path string, flag int, mode fs.FileMode) (diskio.File, error) {
+	opened, err := files.FileSystem.OpenFile(path, flag, mode)
 	if err != nil || filepath.Ext(path) != checkpointSuffix {
 		return opened, err
 	}
@@ -117,10 +120,10 @@ func (files badPageFileSystem) isBad(offset int64, size int) bool {
 
 func (opened badPageFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if opened.files.isBad(offset, len(buffer)) {
-		count, _ := opened.file.ReadAt(buffer[:max(opened.files.pageOffset-offset, 0)], offset)
+		count, _ := opened.File.ReadAt(buffer[:max(opened.files.pageOffset-offset, 0)], offset)
 		return count, syscall.EIO
 	}
-	return opened.file.ReadAt(buffer, offset)
+	return opened.File.ReadAt(buffer, offset)
 }
 
 func (opened badPageFile) WriteAt(data []byte, offset int64) (int, error) {
@@ -129,7 +132,7 @@ func (opened badPageFile) WriteAt(data []byte, offset int64) (int, error) {
 	} else if files.isBad(offset, len(data)) {
 		return 0, syscall.EIO
 	}
-	return opened.file.WriteAt(data, offset)
+	return opened.File.WriteAt(data, offset)
 }
 
 func TestBadPageOfACheckpointFileStopsNoWrite(t *testing.T) {
@@ -152,7 +155,7 @@ func TestBadPageOfACheckpointFileStopsNoWrite(t *testing.T) {
 
 // A damaged file yields the right checkpoint or none, and takes it again.
 func FuzzReadCheckpointFile(f *testing.F) {
-	f.Add(uint32(fileHeaderSize), []byte("damage"))
+	f.Add(uint32(diskformat.HeaderSize), []byte("damage"))
 	f.Add(uint32(positionsPerFile*locatorSize+100), []byte("damage"))
 	checkpoints := []*chain.Checkpoint{newCheckpoint(1, 0, 1), newCheckpoint(1, 1, 1)}
 	f.Fuzz(func(t *testing.T, offset uint32, damage []byte) {
@@ -160,7 +163,7 @@ func FuzzReadCheckpointFile(f *testing.F) {
 			disk.Log().PutCheckpoint(checkpoints[0])
 			disk.Log().PutCheckpoint(checkpoints[1])
 			advanceTime(time.Second)
-			disk.files.modifyFile(disk.files.findPaths(checkpointSuffix)[0], func(data []byte) []byte {
+			disk.files.ModifyFile(disk.files.FindPaths(checkpointSuffix)[0], func(data []byte) []byte {
 				copy(data[int(offset)%len(data):], damage)
 				return data
 			})

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -24,13 +27,13 @@ var errCommitTimeout = fmt.Errorf("write the inbox: the disk has not completed a
 // segmentWriter holds the open files of the last segment.
 type segmentWriter struct {
 	segment        segment
-	records, index file
+	records, index diskio.File
 	creationTime   time.Time
 }
 
 // truncateUnsynced frees the space of a failed write. The index comes first, because its entries prove records.
 func (writer *segmentWriter) truncateUnsynced() error {
-	if err := errors.Join(writer.index.Truncate(writer.segment.getIndexOffset(writer.segment.getEnd())), writer.index.syncData()); err != nil {
+	if err := errors.Join(writer.index.Truncate(writer.segment.getIndexOffset(writer.segment.getEnd())), writer.index.SyncData()); err != nil {
 		return err
 	}
 	return writer.records.Truncate(writer.segment.Size)
@@ -80,14 +83,14 @@ func (log *diskLog) commit() error {
 		count, err = log.writeReservedBatch(batch[:maxCount])
 		batch = batch[count:]
 		// Retention can free only what is synced, so a full disk gets as much as fits.
-		if isDiskFull(err) && (log.writer == nil || log.writer.truncateUnsynced() == nil) && maxCount > 1 {
+		if diskio.IsDiskFull(err) && (log.writer == nil || log.writer.truncateUnsynced() == nil) && maxCount > 1 {
 			maxCount, err = maxCount/2, nil
 		}
 	}
 	if err != nil {
 		err = fmt.Errorf("write the inbox: %w", err)
 	}
-	if log.setFailure(&log.commitErr, err); isDiskFull(err) {
+	if log.setFailure(&log.commitErr, err); diskio.IsDiskFull(err) {
 		log.maintenanceSignal.send()
 	}
 
@@ -144,7 +147,7 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 	updated := log.writer.segment
 	first, offset, output := updated.getEnd(), updated.Size, log.writeBuffer[:0]
 	if updated.Count == 0 {
-		offset, output = 0, byteOrder.AppendUint32(appendFileHeader(output, segmentMagic), updated.Seed)
+		offset, output = 0, byteOrder.AppendUint32(diskformat.AppendHeader(output, segmentFormat), updated.Seed)
 	}
 	index := make([]indexEntry, 0, len(batch))
 	for _, entry := range batch {
@@ -165,7 +168,7 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 		}
 	}
 	log.writeBuffer = output
-	if err := writeAndSync(log.writer.records, output, offset); err != nil {
+	if err := diskio.WriteAndSync(log.writer.records, output, offset); err != nil {
 		return 0, err
 	}
 	if err := updated.writeIndex(log.writer.index, first, index); err != nil {
@@ -173,7 +176,7 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 	}
 	log.restartCommitTimeout()
 	// Only a synced index entry proves to recovery that a damaged last record is not a torn one.
-	if err := log.writer.index.syncData(); err != nil {
+	if err := log.writer.index.SyncData(); err != nil {
 		return 0, err
 	}
 	log.writer.segment = updated
@@ -233,7 +236,7 @@ func (log *diskLog) startSegment() error {
 			lastAppendTime = log.root.segments[count-1].LastAppendTime
 		}
 		log.root.segments = append(log.root.segments, segment{
-			First: log.root.getSyncedEnd(), Seed: uint32(generateRandomID()), Size: segmentHeaderSize, LastAppendTime: lastAppendTime,
+			First: log.root.getSyncedEnd(), Seed: uint32(diskformat.GenerateRandomID()), Size: segmentHeaderSize, LastAppendTime: lastAppendTime,
 		})
 	}
 	writer := &segmentWriter{segment: log.root.segments[len(log.root.segments)-1], creationTime: time.Now()}
@@ -241,10 +244,10 @@ func (log *diskLog) startSegment() error {
 
 	const flag = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
 	var err error
-	if writer.records, err = log.files.openFile(log.getPath(writer.segment.getName(segmentSuffix)), flag, fileMode); err != nil {
+	if writer.records, err = log.files.OpenFile(log.getPath(writer.segment.getName(segmentSuffix)), flag, diskio.FileMode); err != nil {
 		return err
 	}
-	if writer.index, err = log.files.openFile(log.getPath(writer.segment.getName(indexSuffix)), flag, fileMode); err != nil {
+	if writer.index, err = log.files.OpenFile(log.getPath(writer.segment.getName(indexSuffix)), flag, diskio.FileMode); err != nil {
 		return errors.Join(err, writer.records.Close())
 	}
 	// This also syncs the directory entries of the new files.
@@ -260,8 +263,8 @@ func (log *diskLog) sealSegment() {
 	if log.writer == nil {
 		return
 	}
-	closeQuietly(log.writer.index)
-	closeQuietly(log.writer.records)
+	diskio.CloseQuietly(log.writer.index)
+	diskio.CloseQuietly(log.writer.records)
 	log.writer = nil
 }
 

@@ -11,22 +11,25 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 // hookedFileSystem calls beforeRead, which may sleep or fail the read.
 type hookedFileSystem struct {
-	fileSystem
+	diskio.FileSystem
 	beforeRead func(path string, offset int64) error
 }
 
 type hookedFile struct {
-	file
+	diskio.File
 	files *hookedFileSystem
 	path  string
 }
 
-func (files *hookedFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
-	opened, err := files.fileSystem.openFile(path, flag, mode)
+func (files *hookedFileSystem) OpenFile(path string, flag int, mode fs.FileMode) (diskio.File, error) {
+	opened, err := files.FileSystem.OpenFile(path, flag, mode)
 	if err != nil {
 		return nil, err
 	}
@@ -37,13 +40,13 @@ func (opened hookedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := opened.files.beforeRead(opened.path, offset); err != nil {
 		return 0, err
 	}
-	return opened.file.ReadAt(buffer, offset)
+	return opened.File.ReadAt(buffer, offset)
 }
 
 const coldEntryCount = 2000
 
 // openColdLog returns a store whose messages are in segments and key files, and not in memory.
-func openColdLog(t *testing.T, files fileSystem) (*Store, []*message.Message) {
+func openColdLog(t *testing.T, files diskio.FileSystem) (*Store, []*message.Message) {
 	options := Options{files: files, tailSize: 1, keyFlushCount: 8}
 	store := openStore(t, testDirectory, options)
 	messages := appendMessages(store.Log(), coldEntryCount, 100)
@@ -73,19 +76,19 @@ func readInEveryWay(t *testing.T, log inbox.Log, position inbox.Position, expect
 }
 
 func TestTransientErrorIsNotAnAbsentMessage(t *testing.T) {
-	for failed, errno := range map[operation]error{operationOpen: syscall.EMFILE, operationRead: syscall.EIO} {
+	for failed, errno := range map[disktest.Operation]error{disktest.OperationOpen: syscall.EMFILE, disktest.OperationRead: syscall.EIO} {
 		synctest.Test(t, func(t *testing.T) {
-			files := newMemoryFileSystem()
+			files := disktest.NewFileSystem()
 			store, messages := openColdLog(t, files)
-			files.failOperation(failed, errno)
-			for range damageTimeout/time.Second - 2 {
+			files.FailOperation(failed, errno)
+			for range diskio.DamageTimeout/time.Second - 2 {
 				// Key files stay open, so Find does not notice EMFILE.
 				for _, err := range readInEveryWay(t, store.Log(), 700, messages[700])[1:] {
 					requireEqual(t, "presence of an error", err != nil, true)
 				}
 				advanceTime(time.Second)
 			}
-			files.setFault(nil)
+			files.SetFault(nil)
 			advanceTime(2 * time.Second)
 			requireNoError(t, errors.Join(readInEveryWay(t, store.Log(), 700, messages[700])...))
 			requireEqual(t, "unreadable count", len(findUnreadable(t, store, messages)), 0)
@@ -97,15 +100,15 @@ func TestTransientErrorIsNotAnAbsentMessage(t *testing.T) {
 func TestFailedReadIsReportedUntilReadsHaveStoppedFailing(t *testing.T) {
 	for _, errno := range []error{syscall.EMFILE, syscall.EACCES} {
 		synctest.Test(t, func(t *testing.T) {
-			files := newMemoryFileSystem()
+			files := disktest.NewFileSystem()
 			store, messages := openColdLog(t, files)
 			readMessage(t, store.Log(), 0)
 			requireNoError(t, store.ReadErr())
-			files.failOperation(operationOpen, errno)
+			files.FailOperation(disktest.OperationOpen, errno)
 			readInEveryWay(t, store.Log(), 700, messages[700])
-			files.setFault(nil)
+			files.SetFault(nil)
 			readMessage(t, store.Log(), 1500)
-			advanceTime(readErrorLifetime - time.Second)
+			advanceTime(diskio.ReadErrorLifetime - time.Second)
 			requireEqual(t, "presence of the errno", errors.Is(store.ReadErr(), errno), true)
 			advanceTime(2 * time.Second)
 			requireNoError(t, store.ReadErr())
@@ -118,7 +121,7 @@ func TestSlowDiskDoesNotStallTheCore(t *testing.T) {
 	for _, latency := range []time.Duration{100 * time.Microsecond, 10 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			var isSlow atomic.Bool
-			files := newMemoryFileSystem()
+			files := disktest.NewFileSystem()
 			store, messages := openColdLog(t, &hookedFileSystem{files, func(string, int64) error {
 				if isSlow.Load() {
 					time.Sleep(latency)
@@ -126,7 +129,7 @@ func TestSlowDiskDoesNotStallTheCore(t *testing.T) {
 				return nil
 			}})
 			// The first read of the index also rebuilds and syncs it.
-			files.modifyFile(files.findPaths(indexSuffix)[0], func(data []byte) []byte { return data[:fileHeaderSize] })
+			files.ModifyFile(files.FindPaths(indexSuffix)[0], func(data []byte) []byte { return data[:diskformat.HeaderSize] })
 			isSlow.Store(true)
 			const batchCount = 250
 			for next := 0; next < coldEntryCount; time.Sleep(max(latency, 25*time.Millisecond)) {
@@ -149,7 +152,7 @@ func TestSlowDiskDoesNotStallTheCore(t *testing.T) {
 
 func TestCachedLookupDoesNotHideALaterAppend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, _ := openColdLog(t, newMemoryFileSystem())
+		store, _ := openColdLog(t, disktest.NewFileSystem())
 		log := store.Log()
 		// The filter passes about 3% of these keys on to a read.
 		for serial := coldEntryCount; serial < 2*coldEntryCount; serial++ {
@@ -170,7 +173,7 @@ func TestCachedLookupDoesNotHideALaterAppend(t *testing.T) {
 func TestOffersOfOldMessagesEvictNoOtherLookup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var readCount atomic.Int64
-		store, messages := openColdLog(t, &hookedFileSystem{newMemoryFileSystem(), func(string, int64) error {
+		store, messages := openColdLog(t, &hookedFileSystem{disktest.NewFileSystem(), func(string, int64) error {
 			readCount.Add(1)
 			return nil
 		}})

@@ -6,11 +6,12 @@ import (
 	"sort"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/host/diskformat"
 )
 
 const (
 	cursorVersion = 1
-	cursorSize    = 1 + 8 + 8 + checksumSize
+	cursorSize    = 1 + 8 + 8 + diskformat.ChecksumSize
 	// maxEpochCount is the number of restarts, with entries between them, that a
 	// cursor is valid for.
 	maxEpochCount = 1024
@@ -30,7 +31,7 @@ func appendEpoch(epochs []epoch, end inbox.Position) []epoch {
 	if count := len(epochs); count > 1 && epochs[count-1].First == end {
 		epochs = epochs[:count-1]
 	}
-	return append(epochs[max(0, len(epochs)+1-maxEpochCount):], epoch{generateRandomID(), end})
+	return append(epochs[max(0, len(epochs)+1-maxEpochCount):], epoch{diskformat.GenerateRandomID(), end})
 }
 
 // cursor says that the entries before position have been read.
@@ -42,7 +43,7 @@ type cursor struct {
 func (encoded cursor) encode() string {
 	data := append(make([]byte, 0, cursorSize), cursorVersion)
 	data = byteOrder.AppendUint64(byteOrder.AppendUint64(data, encoded.epochID), uint64(encoded.position))
-	return string(base64.RawURLEncoding.AppendEncode(make([]byte, 0, 2*cursorSize), appendChecksum(data, 0, 0)))
+	return string(base64.RawURLEncoding.AppendEncode(make([]byte, 0, 2*cursorSize), diskformat.AppendChecksum(data, 0, 0)))
 }
 
 func decodeCursor(text string) (cursor, error) {
@@ -50,7 +51,7 @@ func decodeCursor(text string) (cursor, error) {
 		return cursor{}, ErrMalformedCursor
 	}
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if _, isValid := verifyChecksum(data, 0); err != nil || !isValid || len(data) != cursorSize || data[0] != cursorVersion {
+	if _, isValid := diskformat.VerifyChecksum(data, 0); err != nil || !isValid || len(data) != cursorSize || data[0] != cursorVersion {
 		return cursor{}, ErrMalformedCursor
 	}
 	return cursor{byteOrder.Uint64(data[1:]), inbox.Position(byteOrder.Uint64(data[9:]))}, nil

@@ -15,6 +15,8 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/testutil/disktest"
 )
 
 func requireKeys(t failer, log inbox.Log, messages []*message.Message) {
@@ -48,7 +50,7 @@ func findUnreadable(t failer, store *Store, messages []*message.Message) (positi
 func TestDamageToOneFile(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
-			files := newMemoryFileSystem()
+			files := disktest.NewFileSystem()
 			options := Options{files: files, segmentSize: 30_000, tailSize: 1, keyFlushCount: 250}
 			store := openStore(t, testDirectory, options)
 			defer func() { _ = store.Close() }() // After a failure, this ends the goroutines.
@@ -63,10 +65,10 @@ func TestDamageToOneFile(t *testing.T) {
 			}
 
 			suffix := rapid.SampledFrom([]string{segmentSuffix, indexSuffix, keyFileSuffix}).Draw(t, "suffix")
-			paths := files.findPaths(suffix)
+			paths := files.FindPaths(suffix)
 			path := paths[rapid.IntRange(0, len(paths)-1).Draw(t, "fileIndex")]
 			damage := rapid.SampledFrom([]string{"flip", "zero", "truncate", "delete"}).Draw(t, "damage")
-			files.modifyFile(path, func(data []byte) []byte {
+			files.ModifyFile(path, func(data []byte) []byte {
 				offset := len(data) - 1 - int(rapid.Uint64().Draw(t, "offset")%uint64(len(data)))
 				switch damage {
 				case "flip":
@@ -79,7 +81,7 @@ func TestDamageToOneFile(t *testing.T) {
 				return data
 			})
 			if damage == "delete" {
-				requireNoError(t, files.remove(path))
+				requireNoError(t, files.Remove(path))
 			}
 
 			if !isRunning {
@@ -107,15 +109,15 @@ func TestDamageToOneFile(t *testing.T) {
 
 func TestLaterBatchProvesThatDamagedRecordWasSynced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files})
 		messages := appendMessages(store.Log(), 3, 100)
 		advanceTime(time.Second)
 		messages = append(messages, appendMessages(store.Log(), 3, 100)...)
 		advanceTime(time.Second)
 		killStore(t, store, files)
-		requireNoError(t, files.remove(files.findPaths(indexSuffix)[0]))
-		files.modifyFile(files.findPaths(segmentSuffix)[0], func(data []byte) []byte {
+		requireNoError(t, files.Remove(files.FindPaths(indexSuffix)[0]))
+		files.ModifyFile(files.FindPaths(segmentSuffix)[0], func(data []byte) []byte {
 			data[len(data)/4] ^= 1
 			return data
 		})
@@ -130,15 +132,15 @@ func TestLaterBatchProvesThatDamagedRecordWasSynced(t *testing.T) {
 
 func TestTransientReadErrorIsNotAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files, tailSize: 1})
 		messages := appendMessages(store.Log(), 3, 100)
 		advanceTime(time.Second)
-		files.failOperation(operationOpen, syscall.EMFILE)
+		files.FailOperation(disktest.OperationOpen, syscall.EMFILE)
 		if _, _, err := store.ReadEntries("", 3); !errors.Is(err, syscall.EMFILE) {
 			t.Errorf("ReadEntries returned %v; expected %v", err, syscall.EMFILE)
 		}
-		files.setFault(nil)
+		files.SetFault(nil)
 		requireEqual(t, "unreadable count", len(findUnreadable(t, store, messages)), 0)
 		requireNoError(t, store.Close())
 	})
@@ -146,7 +148,7 @@ func TestTransientReadErrorIsNotAGap(t *testing.T) {
 
 func TestBadSectorCostsOnlyItsRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := &hookedFileSystem{fileSystem: newMemoryFileSystem(), beforeRead: func(path string, offset int64) error {
+		files := &hookedFileSystem{FileSystem: disktest.NewFileSystem(), beforeRead: func(path string, offset int64) error {
 			if strings.HasSuffix(path, segmentSuffix) && offset < 4096 {
 				return syscall.EIO
 			}
@@ -166,21 +168,21 @@ func TestBadSectorCostsOnlyItsRecords(t *testing.T) {
 
 func TestOpenRefusesInvalidManifest(t *testing.T) {
 	path := filepath.Join(testDirectory, logDirectoryName, manifestName)
-	flipByte := func(offset int) func(*memoryFileSystem) {
-		return func(files *memoryFileSystem) {
-			files.modifyFile(path, func(data []byte) []byte { data[offset] ^= 4; data[len(data)/2+offset] ^= 4; return data })
+	flipByte := func(offset int) func(*disktest.FileSystem) {
+		return func(files *disktest.FileSystem) {
+			files.ModifyFile(path, func(data []byte) []byte { data[offset] ^= 4; data[len(data)/2+offset] ^= 4; return data })
 		}
 	}
 	for name, test := range map[string]struct {
-		damage   func(*memoryFileSystem)
+		damage   func(*disktest.FileSystem)
 		expected error
 	}{
-		"version": {flipByte(fileHeaderSize - 1), ErrUnknownVersion},
-		"content": {flipByte(60), ErrCorrupt},
-		"missing": {func(files *memoryFileSystem) { delete(files.cached, path) }, ErrCorrupt},
+		"version": {flipByte(diskformat.HeaderSize - 1), diskformat.ErrUnknownVersion},
+		"content": {flipByte(60), diskformat.ErrCorrupt},
+		"missing": {func(files *disktest.FileSystem) { delete(files.Cached, path) }, diskformat.ErrCorrupt},
 	} {
 		t.Run(name, func(t *testing.T) {
-			files := newMemoryFileSystem()
+			files := disktest.NewFileSystem()
 			store := openStore(t, testDirectory, Options{files: files})
 			appendMessages(store.Log(), 1, 1)
 			requireNoError(t, store.Close())
@@ -188,7 +190,7 @@ func TestOpenRefusesInvalidManifest(t *testing.T) {
 			if _, err := Open(testDirectory, Options{Network: testNetwork, files: files}); !errors.Is(err, test.expected) {
 				t.Errorf("Open returned %v; expected %v", err, test.expected)
 			}
-			requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 1)
+			requireEqual(t, "segment count", len(files.FindPaths(segmentSuffix)), 1)
 		})
 	}
 }
@@ -200,7 +202,7 @@ func TestOpenSurvivesTheLossOfEitherPageOfTheManifest(t *testing.T) {
 			runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
 				messages := appendMessages(disk.Log(), 3, 10)
 				requireNoError(t, disk.Close())
-				disk.files.modifyFile(path, func(data []byte) []byte {
+				disk.files.ModifyFile(path, func(data []byte) []byte {
 					clear(data[min(int(offset), len(data)):min(int(offset)+4096, len(data))])
 					return data
 				})
@@ -223,7 +225,7 @@ func TestOpenSurvivesATruncatedSecondCopyOfTheManifest(t *testing.T) {
 		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
 			messages := appendMessages(disk.Log(), 3, 10)
 			requireNoError(t, disk.Close())
-			disk.files.modifyFile(disk.log.getPath(manifestName), func(data []byte) []byte { return data[:size] })
+			disk.files.ModifyFile(disk.log.getPath(manifestName), func(data []byte) []byte { return data[:size] })
 			disk.Store = openStore(t, testDirectory, disk.options)
 			requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
 		})
@@ -235,18 +237,18 @@ func TestOpenSurvivesATruncatedSecondCopyOfTheManifest(t *testing.T) {
 func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
 	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
-			files := newMemoryFileSystem()
+			files := disktest.NewFileSystem()
 			options := Options{files: files, RetentionAge: time.Hour}
 			store := openStore(t, testDirectory, options)
 			messages := appendMessages(store.Log(), 3, 1)
 			store.Log().SetProgress(&inbox.Progress{LogEnd: 3}, true)
 			advanceTime(time.Second)
-			files.setFault(func(called operation, _ string) error {
+			files.SetFault(func(called disktest.Operation, _ string) error {
 				// The rename that lists the key file in place of the segment is not synced.
-				if called == operationRename {
-					files.fault = func(called operation, _ string) error {
-						if called == operationSyncDirectory {
-							return errHalted
+				if called == disktest.OperationRename {
+					files.Fault = func(called disktest.Operation, _ string) error {
+						if called == disktest.OperationSyncDirectory {
+							return disktest.ErrHalted
 						}
 						return nil
 					}
@@ -257,9 +259,9 @@ func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
 			advanceTime(time.Hour)
 			killStore(t, store, files)
 			store = openStore(t, testDirectory, options)
-			requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 0)
+			requireEqual(t, "segment count", len(files.FindPaths(segmentSuffix)), 0)
 			killStore(t, store, files)
-			files.losePower(seed)
+			files.LosePower(seed)
 
 			store = openStore(t, testDirectory, options)
 			requireKeys(t, store.Log(), messages)
@@ -271,8 +273,8 @@ func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
 func TestUndeletableFilePreventsNeitherTheStartNorOtherDeletions(t *testing.T) {
 	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
 		var undeletable string
-		disk.files.setFault(func(called operation, path string) error {
-			if called == operationRemove && filepath.Ext(path) == indexSuffix && (undeletable == "" || path == undeletable) {
+		disk.files.SetFault(func(called disktest.Operation, path string) error {
+			if called == disktest.OperationRemove && filepath.Ext(path) == indexSuffix && (undeletable == "" || path == undeletable) {
 				undeletable = path
 				return syscall.EPERM
 			}
@@ -281,7 +283,7 @@ func TestUndeletableFilePreventsNeitherTheStartNorOtherDeletions(t *testing.T) {
 		appendMessages(disk.Log(), 20, 10)
 		allowRetention(disk.Log(), clock.Network(2*time.Hour))
 		advanceTime(time.Minute)
-		requireEqual(t, "segment count", len(disk.files.findPaths(segmentSuffix)), 0)
+		requireEqual(t, "segment count", len(disk.files.FindPaths(segmentSuffix)), 0)
 		requireNoError(t, disk.Close())
 		disk.Store = openStore(t, testDirectory, disk.options)
 		advanceTime(time.Second)
@@ -291,6 +293,6 @@ func TestUndeletableFilePreventsNeitherTheStartNorOtherDeletions(t *testing.T) {
 		disk.log.MarkHistory(history.Fingerprint(), 0)
 		disk.Log().AppendMessage(history, 0)
 		advanceTime(time.Minute)
-		requireEqual(t, "the history's file exists", disk.files.cached[disk.log.getPath(historyName)] != nil, true)
+		requireEqual(t, "the history's file exists", disk.files.Cached[disk.log.getPath(historyName)] != nil, true)
 	})
 }

@@ -27,6 +27,8 @@ import (
 	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
 	"treecast/internal/host/boltpage"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const databaseName = "directory.db"
@@ -70,12 +72,12 @@ func (store *Store) CreateDirectoryKey() (chain.DirectoryKey, error) {
 // seed, in place of any other. A seed whose key has signed anything must never be used again.
 func CreateDirectoryDatabase(dataDirectory string, seed [ed25519.SeedSize]byte) error {
 	path := filepath.Join(dataDirectory, databaseName)
-	err := errors.Join(CreateDirectory(dataDirectory), removeIfExists(osFileSystem{}, path+temporarySuffix))
+	err := errors.Join(diskio.CreateDirectory(dataDirectory), diskio.RemoveIfExists(diskio.OS{}, path+diskio.TemporarySuffix))
 	if err == nil {
-		err = writeEmptyDatabase(path+temporarySuffix, seed)
+		err = writeEmptyDatabase(path+diskio.TemporarySuffix, seed)
 	}
 	if err == nil {
-		err = RenameFile(path+temporarySuffix, path)
+		err = diskio.RenameFile(path+diskio.TemporarySuffix, path)
 	}
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
@@ -84,7 +86,7 @@ func CreateDirectoryDatabase(dataDirectory string, seed [ed25519.SeedSize]byte) 
 }
 
 func writeEmptyDatabase(path string, seed [ed25519.SeedSize]byte) error {
-	created, err := bbolt.Open(path, fileMode, nil)
+	created, err := bbolt.Open(path, diskio.FileMode, nil)
 	if err != nil {
 		return err
 	}
@@ -100,14 +102,14 @@ func writeEmptyDatabase(path string, seed [ed25519.SeedSize]byte) error {
 
 // sealValue appends a checksum of key and value, because bbolt has none.
 func sealValue(key, value []byte) []byte {
-	return appendChecksum(slices.Clip(value), 0, crc32.Checksum(key, castagnoli))
+	return diskformat.AppendChecksum(slices.Clip(value), 0, crc32.Checksum(key, diskformat.Castagnoli))
 }
 
 // openValue is the inverse of sealValue. It returns nil for nil.
 func openValue(key, sealed []byte) ([]byte, error) {
-	value, isValid := verifyChecksum(sealed, crc32.Checksum(key, castagnoli))
+	value, isValid := diskformat.VerifyChecksum(sealed, crc32.Checksum(key, diskformat.Castagnoli))
 	if !isValid && sealed != nil {
-		return nil, fmt.Errorf("%w: checksum mismatch at key %x of %s", ErrCorrupt, key, databaseName)
+		return nil, fmt.Errorf("%w: checksum mismatch at key %x of %s", diskformat.ErrCorrupt, key, databaseName)
 	}
 	return value, nil
 }
@@ -128,7 +130,7 @@ func describeDamage(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %s: %w", ErrCorrupt, databaseName, err)
+	return fmt.Errorf("%w: %s: %w", diskformat.ErrCorrupt, databaseName, err)
 }
 
 // operationTimer shows whether an access to the disk hangs. It is safe for concurrent use.
@@ -185,7 +187,7 @@ func (database *directoryDatabase) open(path string) error {
 	})
 	if err == nil {
 		if seed, err = database.readValue(identityBucket, seedKey); len(seed) != ed25519.SeedSize {
-			err = errors.Join(fmt.Errorf("%w: no signing key", ErrCorrupt), err, database.file.Close())
+			err = errors.Join(fmt.Errorf("%w: no signing key", diskformat.ErrCorrupt), err, database.file.Close())
 		}
 	}
 	if err != nil && (info.Size() > math.MaxInt || errors.Is(err, syscall.ENOMEM)) {
@@ -215,7 +217,7 @@ func getMaxDatabaseSize(wordBitCount int, fileSize int64) int {
 }
 
 func (database *directoryDatabase) openFile(path string, isReadOnly bool) (err error) {
-	database.file, err = bbolt.Open(path, fileMode, &bbolt.Options{
+	database.file, err = bbolt.Open(path, diskio.FileMode, &bbolt.Options{
 		// FreelistMapType would fragment the file, and sort all free pages at each commit (journal/node-cost.md).
 		Timeout: retryInterval, FreelistType: bbolt.FreelistArrayType, ReadOnly: isReadOnly, MaxSize: database.maxSize,
 		OpenFile: func(name string, flag int, mode os.FileMode) (*os.File, error) {

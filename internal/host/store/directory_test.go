@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"treecast/internal/core/directory"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 func awaitDatabaseRead[Value any](read func() (Value, error)) (Value, error) {
@@ -56,15 +58,15 @@ func TestDirectoryDatabaseKeepsItsKeyAndItsBatchesInOrder(t *testing.T) {
 	path := filepath.Join(dataDirectory, databaseName)
 	data, err := os.ReadFile(path)
 	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("last value"), []byte("lost value")), fileMode))
+	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("last value"), []byte("lost value")), diskio.FileMode))
 	store = openStore(t, dataDirectory, Options{})
 	_, err = awaitDatabaseRead(func() ([]byte, error) { return store.Directory().Get([]byte("c")) })
-	requireError(t, err, ErrCorrupt)
+	requireError(t, err, diskformat.ErrCorrupt)
 	requireNoError(t, store.Close())
 
 	requireNoError(t, os.Truncate(path, 0))
 	_, err = Open(dataDirectory, Options{Network: testNetwork})
-	requireError(t, err, ErrCorrupt)
+	requireError(t, err, diskformat.ErrCorrupt)
 }
 
 func TestDirectoryDatabaseAtItsSizeLimitKeepsItsData(t *testing.T) {

@@ -16,6 +16,8 @@ import (
 	"go.etcd.io/bbolt"
 
 	"treecast/internal/core/directory"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 func openDirectoryStore(t *testing.T, dataDirectory string) (*Store, directory.Storage) {
@@ -119,15 +121,15 @@ func TestDamagedDirectoryPageIsReportedBeforeItIsUsed(t *testing.T) {
 		} else {
 			binary.NativeEndian.PutUint32(page[12:], 1<<31)
 		}
-		requireNoError(t, os.WriteFile(path, damaged, fileMode))
+		requireNoError(t, os.WriteFile(path, damaged, diskio.FileMode))
 		store, err := Open(dataDirectory, Options{Network: testNetwork})
 		if err == nil {
 			_, err = awaitDatabaseRead(func() ([]directory.Change, error) { return store.Directory().ReadRange(nil, []byte("z")) })
-			requireError(t, err, ErrCorrupt)
+			requireError(t, err, diskformat.ErrCorrupt)
 			err = syncDirectoryBatch(store, batch)
-			requireError(t, store.Close(), ErrCorrupt)
+			requireError(t, store.Close(), diskformat.ErrCorrupt)
 		}
-		if requireError(t, err, ErrCorrupt); !strings.Contains(err.Error(), databaseName) {
+		if requireError(t, err, diskformat.ErrCorrupt); !strings.Contains(err.Error(), databaseName) {
 			t.Errorf("the error for a damaged %s page is %q; expected the file's name", pageType, err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -42,7 +43,7 @@ type FrameTable struct {
 	mutex sync.Mutex
 	// salt keeps a member from choosing keys that share their pages.
 	salt   string
-	opened file
+	opened diskio.File
 	// resident has the first level, and the pages whose write has failed.
 	resident map[int]*framePage
 	// checksums has 0 for an empty page. One in the page itself would not detect a lost write.
@@ -59,8 +60,8 @@ func (table *FrameTable) Reset() {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.opened != nil {
-		closeQuietly(table.opened)
-		_ = table.log.options.files.remove(table.path) // Its content is never read again.
+		diskio.CloseQuietly(table.opened)
+		_ = table.log.options.files.Remove(table.path) // Its content is never read again.
 	}
 	table.salt, table.opened, table.resident, table.checksums, table.err = rand.Text(), nil, map[int]*framePage{}, nil, nil
 }
@@ -149,7 +150,7 @@ func (table *FrameTable) writePage(index int, page *framePage) {
 
 func (table *FrameTable) storePage(index int, page *framePage) (err error) {
 	if table.opened == nil {
-		if table.opened, err = table.log.options.files.openFile(table.path, os.O_RDWR|os.O_CREATE, fileMode); err != nil {
+		if table.opened, err = table.log.options.files.OpenFile(table.path, os.O_RDWR|os.O_CREATE, diskio.FileMode); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/testutil/disktest"
 )
 
 func TestFrameTableEqualsAMapAndReusesExpiredSlots(t *testing.T) {
@@ -18,7 +19,7 @@ func TestFrameTableEqualsAMapAndReusesExpiredSlots(t *testing.T) {
 			appendMessages(disk.Log(), 1, 10)
 			advanceTime(time.Second)
 			if round == 1 {
-				disk.files.failOperation(operationWrite, syscall.ENOSPC)
+				disk.files.FailOperation(disktest.OperationWrite, syscall.ENOSPC)
 			}
 			expected, firstKey := map[uint64]FrameRecord{}, round*keyCount*3/4
 			for range keyCount {
@@ -31,7 +32,7 @@ func TestFrameTableEqualsAMapAndReusesExpiredSlots(t *testing.T) {
 				requireNoError(t, err)
 				requireEqual(t, "record", record, expected[key])
 			}
-			disk.files.setFault(nil)
+			disk.files.SetFault(nil)
 			allowRetention(disk.Log(), clock.Network(time.Duration(2*round+2)*time.Hour))
 			advanceTime(time.Minute)
 		}

@@ -7,46 +7,49 @@ import (
 	"testing"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 // The targets add a valid checksum to their input, which a fuzzer cannot guess.
 
-func getDocumentBody(f *testing.F, magic string, data []byte) []byte {
-	body, err := decodeDocument(magic, testNetwork, data)
+func getDocumentBody(f *testing.F, format diskformat.Format, data []byte) []byte {
+	body, err := diskformat.DecodeDocument(format, testNetwork, data)
 	requireNoError(f, err)
 	return body
 }
 
 func FuzzDecodeDocument(f *testing.F) {
-	document := encodeDocument(manifestMagic, testNetwork, []byte("body"))
-	f.Add(document[:len(document)-checksumSize])
+	document := diskformat.EncodeDocument(manifestFormat, testNetwork, []byte("body"))
+	f.Add(document[:len(document)-diskformat.ChecksumSize])
 	f.Fuzz(func(t *testing.T, content []byte) {
-		data := appendChecksum(slices.Clone(content), 0, 0)
-		if body, err := decodeDocument(manifestMagic, testNetwork, data); err == nil && readFileVersion(data) == getFormatVersion(manifestMagic) {
-			requireEqual(t, "the encoding is equal", bytes.Equal(encodeDocument(manifestMagic, testNetwork, body), data), true)
+		data := diskformat.AppendChecksum(slices.Clone(content), 0, 0)
+		if body, err := diskformat.DecodeDocument(manifestFormat, testNetwork, data); err == nil && diskformat.ReadVersion(data) == manifestFormat.Version {
+			requireEqual(t, "the encoding is equal", bytes.Equal(diskformat.EncodeDocument(manifestFormat, testNetwork, body), data), true)
 		}
 	})
 }
 
 func FuzzDecodeManifest(f *testing.F) {
 	root := manifest{epochs: []epoch{{ID: 1}}, segments: []segment{{Count: 2}}, keyFiles: []keyFileInfo{{ID: 3}}, progress: newFullProgress()}
-	f.Add(getDocumentBody(f, manifestMagic, root.encode(testNetwork)))
+	f.Add(getDocumentBody(f, manifestFormat, root.encode(testNetwork)))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		data := encodeDocument(manifestMagic, testNetwork, body)
+		data := diskformat.EncodeDocument(manifestFormat, testNetwork, body)
 		if decoded, err := decodeManifest(testNetwork, data); err == nil {
 			again, err := decodeManifest(testNetwork, decoded.encode(testNetwork))
 			requireNoError(t, err)
 			requireEqual(t, "the manifests are equal", reflect.DeepEqual(again, decoded), true)
 		}
-		decodeManifestV1(&decoder{remaining: body})
+		decodeManifestV1(&diskformat.Decoder{Remaining: body})
 	})
 }
 
 func FuzzDecodeOutbox(f *testing.F) {
 	snapshot := newSnapshot(1)
-	f.Add(getDocumentBody(f, outboxMagic, encodeOutbox(testNetwork, &snapshot, outboxNonces{})))
+	f.Add(getDocumentBody(f, outboxFormat, encodeOutbox(testNetwork, &snapshot, outboxNonces{})))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if decoded, nonces, err := decodeOutbox(testNetwork, encodeDocument(outboxMagic, testNetwork, body)); err == nil {
+		if decoded, nonces, err := decodeOutbox(testNetwork, diskformat.EncodeDocument(outboxFormat, testNetwork, body)); err == nil {
 			again, _, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &decoded, nonces))
 			requireNoError(t, err)
 			requireEqual(t, "the snapshots are equal", reflect.DeepEqual(again, decoded), true)
@@ -57,10 +60,10 @@ func FuzzDecodeOutbox(f *testing.F) {
 func FuzzDecodeRecord(f *testing.F) {
 	for _, entry := range []logEntry{{message: newMessage(1, 1, 10)}, {gap: &inbox.Gap{Until: 1}}} {
 		data := record{entry, 2, 1}.appendTo(nil, 7)
-		f.Add(data[:len(data)-checksumSize])
+		f.Add(data[:len(data)-diskformat.ChecksumSize])
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		data := appendChecksum(slices.Clone(content), 0, 7)
+		data := diskformat.AppendChecksum(slices.Clone(content), 0, 7)
 		if decoded, size := decodeRecord(testNetwork, data, 7); size > 0 {
 			requireEqual(t, "the encoding is equal", bytes.Equal(decoded.appendTo(nil, 7), data[:size]), true)
 		}
@@ -70,7 +73,7 @@ func FuzzDecodeRecord(f *testing.F) {
 func FuzzDecodeIndexEntry(f *testing.F) {
 	f.Add(newIndexEntry(logEntry{message: newMessage(1, 1, 10)}, 16, 200).appendTo(nil, 7))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		data := appendChecksum(resize(slices.Clone(content), indexEntrySize-checksumSize), 0, 7)
+		data := diskformat.AppendChecksum(disktest.ResizeData(slices.Clone(content), indexEntrySize-diskformat.ChecksumSize), 0, 7)
 		if decoded := decodeIndexEntry((*[indexEntrySize]byte)(data), 7); !isUnknown(decoded) {
 			requireEqual(t, "the encoding is equal", bytes.Equal(decoded.appendTo(nil, 7), data), true)
 		}
@@ -98,11 +101,11 @@ func FuzzReadKeyFile(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, offset uint16, damage []byte) {
-		files := newMemoryFileSystem()
-		log := &diskLog{files: &retryingFileSystem{fileSystem: files}}
+		files := disktest.NewFileSystem()
+		log := &diskLog{files: &diskio.RetryingFileSystem{FileSystem: files}}
 		written, err := log.writeKeyFile(keyFileInfo{}, []keySource{newSliceSource(entries)})
 		requireNoError(t, err)
-		files.modifyFile(written.getName(), func(data []byte) []byte {
+		files.ModifyFile(written.getName(), func(data []byte) []byte {
 			copy(data[int(offset)%len(data):], damage)
 			return data
 		})

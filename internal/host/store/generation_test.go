@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"treecast/internal/host/diskio"
 )
 
 func TestOutboxGenerationChangesOnlyWithALossOrRestoration(t *testing.T) {
@@ -24,7 +26,7 @@ func TestOutboxGenerationChangesOnlyWithALossOrRestoration(t *testing.T) {
 	requireNoError(t, err)
 	checkStart("a restart", false)
 	for range 2 {
-		requireNoError(t, os.WriteFile(path, backup, fileMode))
+		requireNoError(t, os.WriteFile(path, backup, diskio.FileMode))
 		checkStart("a restoration", true)
 		checkStart("a restart", false)
 	}

@@ -11,6 +11,8 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -53,17 +55,17 @@ type hiddenTable struct {
 }
 
 func (hidden hiddenPositions) encode(network keys.NetworkID) []byte {
-	return encodeDocument(hiddenMagic, network, appendList(appendValue(nil, hidden.hiddenHeader), hidden.ranges))
+	return diskformat.EncodeDocument(hiddenFormat, network, diskformat.AppendList(diskformat.AppendValue(nil, hidden.hiddenHeader), hidden.ranges))
 }
 
 func decodeHiddenPositions(network keys.NetworkID, data []byte) (hiddenPositions, error) {
-	body, err := decodeDocument(hiddenMagic, network, data)
+	body, err := diskformat.DecodeDocument(hiddenFormat, network, data)
 	if err != nil {
 		return hiddenPositions{}, err
 	}
-	input := &decoder{remaining: body}
-	hidden := hiddenPositions{decodeValue[hiddenHeader](input), decodeList[positionRange](input)}
-	return hidden, input.finish()
+	input := &diskformat.Decoder{Remaining: body}
+	hidden := hiddenPositions{diskformat.DecodeValue[hiddenHeader](input), diskformat.DecodeList[positionRange](input)}
+	return hidden, input.Finish()
 }
 
 func (hidden *hiddenPositions) addPosition(position inbox.Position) {
@@ -83,7 +85,7 @@ func (log *diskLog) getHiddenPositions() (hiddenPositions, error) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.positions == nil {
-		data, err := readFile(log.files, log.getPath(hiddenName))
+		data, err := diskio.ReadFile(log.files, log.getPath(hiddenName))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return hiddenPositions{}, err
 		}
@@ -116,7 +118,7 @@ func (log *diskLog) recordHiddenPositions(end inbox.Position) {
 	log.hidden.mutex.Unlock()
 	if len(hidden.ranges) > 0 {
 		// Retention must go on, because it frees a full disk. The next removal repeats the write.
-		_ = replaceFile(log.files, log.getPath(hiddenName), hidden.encode(log.options.Network), fileMode)
+		_ = diskio.ReplaceFile(log.files, log.getPath(hiddenName), hidden.encode(log.options.Network), diskio.FileMode)
 	}
 }
 
@@ -129,7 +131,7 @@ func (log *diskLog) listHiddenPayloads(first, end inbox.Position) (positions []i
 	var err error
 	hasPrefix := func(record []byte) bool { return bytes.Contains(record, payloads.Prefix) }
 	var batch recordBatch
-	defer batch.files.closeFiles()
+	defer batch.files.CloseFiles()
 	for position := first; position < end && err == nil; runtime.Gosched() {
 		if largeCount := log.countLargeMessages(position, end, payloads.MaxSize); largeCount > 0 {
 			position += largeCount

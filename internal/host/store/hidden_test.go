@@ -8,6 +8,7 @@ import (
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
+	"treecast/internal/testutil/disktest"
 )
 
 func TestRetentionGapCountsNoHiddenMessage(t *testing.T) {
@@ -17,7 +18,7 @@ func TestRetentionGapCountsNoHiddenMessage(t *testing.T) {
 
 func checkRetentionGapCounts(t *testing.T, tipSize, hiddenSize int) {
 	synctest.Test(t, func(t *testing.T) {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		options := Options{files: files, RetentionAge: time.Hour, HiddenPayloads: &HiddenPayloads{
 			MaxSize:  hiddenSize,
 			IsHidden: func(payload []byte) bool { return len(payload) == hiddenSize },

@@ -6,11 +6,12 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/recent"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const (
-	historyName  = "history"
-	historyMagic = "TChstry\n"
+	historyName = "history"
 	// maxHistoryRangeCount bounds the file at 1.5 MiB. Further history counts as live.
 	maxHistoryRangeCount = 1 << 16
 	// historyMarkCapacity covers the marked messages that wait as orphans.
@@ -93,19 +94,19 @@ func (log *diskLog) saveHistory() {
 		return
 	}
 	end := ranges[len(ranges)-1].End
-	body := appendList(appendList(nil, []byte(log.formatCursor(end))), ranges)
-	if replaceFile(log.files, log.getPath(historyName), encodeDocument(historyMagic, log.options.Network, body), fileMode) == nil {
+	body := diskformat.AppendList(diskformat.AppendList(nil, []byte(log.formatCursor(end))), ranges)
+	if diskio.ReplaceFile(log.files, log.getPath(historyName), diskformat.EncodeDocument(historyFormat, log.options.Network, body), diskio.FileMode) == nil {
 		log.history.savedEnd = end
 	}
 }
 
 // loadHistory ignores a file that is unreadable or damaged, or whose cursor is not of this log.
 func (log *diskLog) loadHistory() {
-	data, _ := readFile(log.files.fileSystem, log.getPath(historyName)) // Incomplete data fails its checksum.
-	input := &decoder{}
-	input.remaining, input.err = decodeDocument(historyMagic, log.options.Network, data)
-	endCursor, ranges := decodeList[byte](input), decodeList[historyRange](input)
-	if end, err := log.resolveCursor(string(endCursor)); err == nil && input.finish() == nil {
+	data, _ := diskio.ReadFile(log.files.FileSystem, log.getPath(historyName)) // Incomplete data fails its checksum.
+	input := &diskformat.Decoder{}
+	input.Remaining, input.Err = diskformat.DecodeDocument(historyFormat, log.options.Network, data)
+	endCursor, ranges := diskformat.DecodeList[byte](input), diskformat.DecodeList[historyRange](input)
+	if end, err := log.resolveCursor(string(endCursor)); err == nil && input.Finish() == nil {
 		log.history.ranges, log.history.savedEnd = ranges, end
 	}
 }

@@ -24,7 +24,7 @@ func TestSearchDoesNotContinueAfterARestartHasLostItsOrder(t *testing.T) {
 		}{{false, "live missed before", nil}, {true, "missed live before", ErrUnknownCursor}} {
 			killStore(t, d.Store, d.files)
 			if test.isFileLost {
-				requireNoError(t, d.files.remove(d.log.getPath(historyName)))
+				requireNoError(t, d.files.Remove(d.log.getPath(historyName)))
 			}
 			d.reopenStore()
 			requireEqual(t, "the order", d.listPayloadsByAge(t), test.expectedOrder)

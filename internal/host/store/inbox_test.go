@@ -13,6 +13,8 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/rostertest"
@@ -164,7 +166,7 @@ func TestEarlyDeliveryIsNotRepeatedAtItsListingAfterRetentionAndKeyLoss(t *testi
 		d.applyCheckpoint(d.signCheckpoint([]chain.Rejection{{ID: early.ID(), Hour: deskHour, Reason: chain.ReasonHour}}))
 		d.removeEntries()
 		killStore(t, d.Store, d.files)
-		d.files.losePower(1)
+		d.files.LosePower(1)
 		d.openWithoutKeyFiles()
 		d.startInbox()
 		d.listMessages(early)
@@ -179,11 +181,11 @@ func TestCopyWhoseManifestPrecedesARemovalKeepsItsCursors(t *testing.T) {
 		d.listMessages(channel...)
 		cursor := d.EndCursor()
 		d.runFor(35 * time.Second)
-		copied, err := readFile(d.files, d.log.getPath(manifestName))
+		copied, err := diskio.ReadFile(d.files, d.log.getPath(manifestName))
 		requireNoError(t, err)
 		d.removeEntries()
 		killStore(t, d.Store, d.files)
-		d.files.modifyFile(d.log.getPath(manifestName), func([]byte) []byte { return copied })
+		d.files.ModifyFile(d.log.getPath(manifestName), func([]byte) []byte { return copied })
 		d.openWithoutKeyFiles()
 		d.startInbox()
 		d.addMessages(channel...)
@@ -233,8 +235,8 @@ func TestDestroyedEntryIsNotDeliveredAgain(t *testing.T) {
 		d.addMessages(later)
 		cursor := d.EndCursor()
 		killStore(t, d.Store, d.files)
-		for suffix, offset := range map[string]int64{segmentSuffix: segmentHeaderSize, indexSuffix: int64(fileHeaderSize)} {
-			d.files.modifyFile(d.files.findPaths(suffix)[0], func(data []byte) []byte { data[offset+4] ^= 1; return data })
+		for suffix, offset := range map[string]int64{segmentSuffix: segmentHeaderSize, indexSuffix: int64(diskformat.HeaderSize)} {
+			d.files.ModifyFile(d.files.FindPaths(suffix)[0], func(data []byte) []byte { data[offset+4] ^= 1; return data })
 		}
 		d.Store = openStore(t, testDirectory, d.options)
 		d.startInbox()
@@ -258,7 +260,7 @@ func TestConfirmedCheckpointOutlastsAPowerLoss(t *testing.T) {
 			d.applyCheckpoint(checkpoint)
 			requireEqual(t, "synced height", d.inbox.GetSyncedHeight(), checkpoint.Height)
 			killStore(t, d.Store, d.files)
-			d.files.losePower(seed)
+			d.files.LosePower(seed)
 			d.Store = openStore(t, testDirectory, d.options)
 			requireEqual(t, "the checkpoint is stored", readCheckpoint(t, d.Log(), checkpoint.Listed.First) != nil, true)
 			d.startInbox()

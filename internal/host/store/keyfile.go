@@ -14,6 +14,8 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 	// 1.35 MB for 48 hours at 500 keys per second.
 	keyBlockSize = 8192
 	keyEntrySize = 16
-	keysPerBlock = (keyBlockSize - checksumSize) / keyEntrySize
+	keysPerBlock = (keyBlockSize - diskformat.ChecksumSize) / keyEntrySize
 
 	// Beyond maxOpenHourCount hours with keys, each read opens its file. A long outage of the directories closes no hour.
 	maxOpenHourCount = 128
@@ -54,9 +56,9 @@ func (info keyFileInfo) getSeed(blockIndex int) uint32 { return uint32(info.ID) 
 // getChecksummedSize returns the size of a block, or of the fence pointers, with its checksum.
 func (info keyFileInfo) getChecksummedSize(blockIndex int) int {
 	if blockIndex == info.getBlockCount() {
-		return 8*blockIndex + checksumSize
+		return 8*blockIndex + diskformat.ChecksumSize
 	}
-	return min(keysPerBlock, int(info.KeyCount)-blockIndex*keysPerBlock)*keyEntrySize + checksumSize
+	return min(keysPerBlock, int(info.KeyCount)-blockIndex*keysPerBlock)*keyEntrySize + diskformat.ChecksumSize
 }
 
 // getBlockOffset leaves the first block to the file header, to align the others.
@@ -86,10 +88,10 @@ func (block keyBlock) getEntry(index int) keyEntry {
 // keyFile is an open key file.
 type keyFile struct {
 	keyFileInfo
-	files fileSystem
+	files diskio.FileSystem
 	path  string
 	// file is nil if the file could not be opened, or maxOpenHourCount was reached.
-	file file
+	file diskio.File
 	// restored is the block that the parity has restored, if any.
 	restored atomic.Pointer[restoredBlock]
 	// isParityInsufficient: the parity is missing, or more than one block is damaged.
@@ -104,7 +106,7 @@ type keyFile struct {
 	hadManyLookups bool
 	// isDamaged asks maintenance to rewrite the file.
 	isDamaged atomic.Bool
-	// hasBadPage: a read has returned an errBadPage.
+	// hasBadPage: a read has returned an diskio.ErrBadPage.
 	hasBadPage atomic.Bool
 	// isDeleted: path did not exist at the last attempt to open it.
 	isDeleted atomic.Bool
@@ -115,10 +117,10 @@ type keyFile struct {
 func (log *diskLog) openKeyFile(info keyFileInfo) (*keyFile, error) {
 	opened := &keyFile{keyFileInfo: info, files: log.files, path: log.getPath(info.getName())}
 	var err error
-	if opened.file, err = log.files.openFile(opened.path, os.O_RDONLY, 0); err != nil && !isDamage(err) && !isBadPage(err) {
+	if opened.file, err = log.files.OpenFile(opened.path, os.O_RDONLY, 0); err != nil && !diskio.IsDamage(err) && !diskio.IsBadPage(err) {
 		return nil, err
 	}
-	if err := opened.loadFences(); err != nil && !isBadPage(err) {
+	if err := opened.loadFences(); err != nil && !diskio.IsBadPage(err) {
 		opened.close()
 		return nil, err
 	}
@@ -151,11 +153,11 @@ func (opened *keyFile) loadFences() error {
 func (opened *keyFile) readAt(buffer []byte, offset int64) (err error) {
 	source := opened.file
 	if source == nil || opened.hasBadPage.Load() {
-		if source, err = opened.files.openFile(opened.path, os.O_RDONLY, 0); err != nil {
-			opened.isDeleted.Store(isDamage(err))
+		if source, err = opened.files.OpenFile(opened.path, os.O_RDONLY, 0); err != nil {
+			opened.isDeleted.Store(diskio.IsDamage(err))
 			return err
 		}
-		defer closeQuietly(source)
+		defer diskio.CloseQuietly(source)
 	}
 	_, err = source.ReadAt(buffer, offset)
 	return err
@@ -168,10 +170,10 @@ func (opened *keyFile) readChecksummed(blockIndex int, buffer []byte) ([]byte, e
 		return restored.content, nil
 	}
 	readErr := opened.readAt(buffer, getBlockOffset(blockIndex))
-	if content, isValid := verifyChecksum(buffer, opened.getSeed(blockIndex)); isValid && readErr == nil {
+	if content, isValid := diskformat.VerifyChecksum(buffer, opened.getSeed(blockIndex)); isValid && readErr == nil {
 		return content, nil
 	}
-	if readErr != nil && !isDamage(readErr) && !isBadPage(readErr) {
+	if readErr != nil && !diskio.IsDamage(readErr) && !diskio.IsBadPage(readErr) {
 		return nil, readErr
 	}
 	content, parityErr := opened.restoreBlock(blockIndex, len(buffer))
@@ -179,8 +181,8 @@ func (opened *keyFile) readChecksummed(blockIndex int, buffer []byte) ([]byte, e
 		return content, nil
 	}
 	for _, err := range []error{parityErr, readErr} {
-		if err != nil && !isDamage(err) {
-			opened.hasBadPage.CompareAndSwap(false, isBadPage(err))
+		if err != nil && !diskio.IsDamage(err) {
+			opened.hasBadPage.CompareAndSwap(false, diskio.IsBadPage(err))
 			return nil, err
 		}
 	}
@@ -240,7 +242,7 @@ func (opened *keyFile) visitKeys(visit func(keyEntry)) error {
 func (opened *keyFile) verifyBlocks() error {
 	buffer := new([keyBlockSize]byte)
 	for blockIndex := range opened.getBlockCount() {
-		if _, err := opened.readBlock(blockIndex, buffer); err != nil && !isBadPage(err) {
+		if _, err := opened.readBlock(blockIndex, buffer); err != nil && !diskio.IsBadPage(err) {
 			return err
 		}
 	}
@@ -249,7 +251,7 @@ func (opened *keyFile) verifyBlocks() error {
 
 func (opened *keyFile) close() {
 	if opened.file != nil {
-		closeQuietly(opened.file)
+		diskio.CloseQuietly(opened.file)
 	}
 }
 
@@ -270,7 +272,7 @@ func (opened *keyFile) newSource() keySource {
 	return func() ([]keyEntry, error) {
 		for batch = batch[:0]; len(batch) == 0 && blockIndex < opened.getBlockCount(); blockIndex++ {
 			block, err := opened.readBlock(blockIndex, buffer)
-			if err != nil && !isBadPage(err) {
+			if err != nil && !diskio.IsBadPage(err) {
 				return nil, err
 			}
 			for i := range block.getCount() {
@@ -317,15 +319,15 @@ func mergeKeySources(sources []keySource, emit func(keyEntry)) (err error) {
 
 // writeKeyFile merges sources into a durable file. It sets info's ID and KeyCount.
 func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFile, error) {
-	info.ID, info.KeyCount = generateRandomID(), 0
+	info.ID, info.KeyCount = diskformat.GenerateRandomID(), 0
 	path := log.getPath(info.getName())
 	created := &keyFile{keyFileInfo: info, files: log.files, path: path}
 	var err error
-	if created.file, err = log.files.openFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode); err != nil {
+	if created.file, err = log.files.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, diskio.FileMode); err != nil {
 		return nil, err
 	}
 	output := bufio.NewWriterSize(io.NewOffsetWriter(created.file, 0), 16*keyBlockSize)
-	block := appendFileHeader(make([]byte, 0, keyBlockSize), keyFileMagic)
+	block := diskformat.AppendHeader(make([]byte, 0, keyBlockSize), keyFileFormat)
 	writeBlock := func() {
 		clear(block[len(block):keyBlockSize])
 		_, _ = output.Write(block[:keyBlockSize]) // Flush returns the first error.
@@ -334,7 +336,7 @@ func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFil
 	writeBlock()
 	parity := make([]byte, keyBlockSize)
 	finishBlock := func() {
-		block = appendChecksum(block, 0, info.getSeed(len(created.fences)-1))
+		block = diskformat.AppendChecksum(block, 0, info.getSeed(len(created.fences)-1))
 		subtle.XORBytes(parity, parity, block)
 		writeBlock()
 	}
@@ -351,11 +353,11 @@ func (log *diskLog) writeKeyFile(info keyFileInfo, sources []keySource) (*keyFil
 		finishBlock()
 	}
 	created.fences = slices.Clone(created.fences)
-	_, _ = output.Write(appendChecksum(appendValue(nil, created.fences), 0, info.getSeed(len(created.fences))))
+	_, _ = output.Write(diskformat.AppendChecksum(diskformat.AppendValue(nil, created.fences), 0, info.getSeed(len(created.fences))))
 	_, _ = output.Write(parity)
-	if err := errors.Join(readErr, output.Flush(), created.file.syncData(), log.files.syncDirectory(log.directory)); err != nil {
+	if err := errors.Join(readErr, output.Flush(), created.file.SyncData(), log.files.SyncDirectory(log.directory)); err != nil {
 		created.close()
-		return nil, errors.Join(err, log.files.remove(path))
+		return nil, errors.Join(err, log.files.Remove(path))
 	}
 	log.limitDescriptors(created)
 	return created, nil

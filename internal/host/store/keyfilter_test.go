@@ -7,12 +7,13 @@ import (
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/disktest"
 )
 
 func TestAllHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const hourCount, keysPerHour = liveHourCount + 3, 2000
-		store := openStore(t, testDirectory, Options{files: newMemoryFileSystem(), keyFlushCount: keysPerHour})
+		store := openStore(t, testDirectory, Options{files: disktest.NewFileSystem(), keyFlushCount: keysPerHour})
 		defer store.Close()
 		log := store.log
 		buildMessage := func(serial int) *message.Message { return newMessage(serial, message.Hour(1+serial/keysPerHour), 1) }
@@ -52,7 +53,7 @@ func TestAllHoursHaveFiltersAndTheyExcludeOnlyMissingKeys(t *testing.T) {
 func TestFiltersExceedTheirBudgetOnlyWhileLookupsAreFrequent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const hourCount, keysPerHour, budgetHourCount = 10, 1000, 3
-		store := openStore(t, testDirectory, Options{files: newMemoryFileSystem(), keyFlushCount: keysPerHour, filterBudgetSize: budgetHourCount*keysPerHour + 100})
+		store := openStore(t, testDirectory, Options{files: disktest.NewFileSystem(), keyFlushCount: keysPerHour, filterBudgetSize: budgetHourCount*keysPerHour + 100})
 		defer store.Close()
 		log := store.log
 		buildMessage := func(serial int) *message.Message { return newMessage(serial, message.Hour(1+serial/keysPerHour), 1) }

@@ -1,6 +1,11 @@
 package store
 
-import "crypto/subtle"
+import (
+	"crypto/subtle"
+
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
+)
 
 // After retention, a key file has the only copy of its keys. It therefore ends with the XOR
 // of its blocks, which restores one damaged or unreadable block.
@@ -11,7 +16,7 @@ type restoredBlock struct {
 }
 
 func (info keyFileInfo) getParityOffset() int64 {
-	return getBlockOffset(info.getBlockCount()) + int64(8*info.getBlockCount()+checksumSize)
+	return getBlockOffset(info.getBlockCount()) + int64(8*info.getBlockCount()+diskformat.ChecksumSize)
 }
 
 // restoreBlock returns the verified content of a block of size bytes, or nil if the parity cannot restore it.
@@ -27,10 +32,10 @@ func (opened *keyFile) restoreBlock(blockIndex, size int) ([]byte, error) {
 			subtle.XORBytes(sum, sum, buffer)
 		}
 	}
-	if err != nil && !isDamage(err) {
+	if err != nil && !diskio.IsDamage(err) {
 		return nil, err
 	}
-	content, isValid := verifyChecksum(sum, opened.getSeed(blockIndex))
+	content, isValid := diskformat.VerifyChecksum(sum, opened.getSeed(blockIndex))
 	if isValid {
 		opened.restored.Store(&restoredBlock{blockIndex, content})
 	}

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"treecast/internal/format/keys"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 // ErrListNotWritten means that a change of the pins or the watches could not be stored.
@@ -19,11 +21,12 @@ var errUnchanged = errors.New("the list is unchanged")
 
 // listFile is a list that the user edits. Its file is replaced as a whole, and removed when the list is empty.
 type listFile[Item any] struct {
-	path, magic string
-	files       fileSystem
-	network     keys.NetworkID
-	appendItem  func([]byte, Item) []byte
-	decodeItem  func(*decoder, keys.NetworkID) Item
+	path       string
+	format     diskformat.Format
+	files      diskio.FileSystem
+	network    keys.NetworkID
+	appendItem func([]byte, Item) []byte
+	decodeItem func(*diskformat.Decoder, keys.NetworkID) Item
 
 	mutex    sync.Mutex
 	isLoaded bool
@@ -36,19 +39,19 @@ func (list *listFile[Item]) encodeItems(items []Item) []byte {
 	for _, item := range items {
 		body = list.appendItem(body, item)
 	}
-	return encodeDocument(list.magic, list.network, body)
+	return diskformat.EncodeDocument(list.format, list.network, body)
 }
 
 func (list *listFile[Item]) decodeItems(data []byte) (items []Item, err error) {
-	body, err := decodeDocument(list.magic, list.network, data)
+	body, err := diskformat.DecodeDocument(list.format, list.network, data)
 	if err != nil {
 		return nil, err
 	}
-	input := &decoder{remaining: body}
-	for len(input.remaining) > 0 && input.err == nil {
+	input := &diskformat.Decoder{Remaining: body}
+	for len(input.Remaining) > 0 && input.Err == nil {
 		items = append(items, list.decodeItem(input, list.network))
 	}
-	return items, input.finish()
+	return items, input.Finish()
 }
 
 // readItems returns a copy of the list. A damaged file is an error, never an empty list.
@@ -65,7 +68,7 @@ func (list *listFile[Item]) updateItems(update func([]Item) ([]Item, error)) err
 	list.mutex.Lock()
 	defer list.mutex.Unlock()
 	if !list.isLoaded {
-		data, err := readFile(list.files, list.path)
+		data, err := diskio.ReadFile(list.files, list.path)
 		if list.items = nil; err == nil {
 			list.items, err = list.decodeItems(data)
 		}
@@ -103,11 +106,11 @@ func (list *listFile[Item]) writeItems(items []Item) error {
 		return replaceWithReserve(list.files, list.path, list.encodeItems(items), len(items) > len(list.items))
 	}
 	for _, suffix := range []string{"", outboxReserveSuffix} {
-		if err := removeIfExists(list.files, list.path+suffix); err != nil {
+		if err := diskio.RemoveIfExists(list.files, list.path+suffix); err != nil {
 			return err
 		}
 	}
-	return list.files.syncDirectory(filepath.Dir(list.path))
+	return list.files.SyncDirectory(filepath.Dir(list.path))
 }
 
 // openLists erases the partial copies that a killed process has left, which may have items that the user removes later.
@@ -117,7 +120,7 @@ func (store *Store) openLists(options Options) error {
 	var err error
 	for _, path := range []string{store.pins.path, store.amendments.path, store.watches.path} {
 		recoverReserve(options.files, path)
-		err = errors.Join(err, removeIfExists(options.files, path+temporarySuffix), removeIfExists(options.files, path+outboxReplacedSuffix))
+		err = errors.Join(err, diskio.RemoveIfExists(options.files, path+diskio.TemporarySuffix), diskio.RemoveIfExists(options.files, path+outboxReplacedSuffix))
 	}
 	return err
 }

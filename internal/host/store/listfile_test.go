@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 func newPin(serial int) Entry {
@@ -17,13 +20,13 @@ func newPin(serial int) Entry {
 
 func TestConfirmedPinSurvivesPowerLossAtAnyOperation(t *testing.T) {
 	for operationCount, isConfirmed := 0, false; !isConfirmed; operationCount++ {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files})
 		requireNoError(t, store.AddPin(newPin(2)))
-		files.haltAfter(operationCount)
+		files.HaltAfter(operationCount)
 		isConfirmed = store.AddPin(newPin(1)) == nil
 		killStore(t, store, files)
-		files.losePower(uint64(operationCount))
+		files.LosePower(uint64(operationCount))
 
 		store = openStore(t, testDirectory, Options{files: files})
 		pins, err := store.ListPins()
@@ -31,24 +34,24 @@ func TestConfirmedPinSurvivesPowerLossAtAnyOperation(t *testing.T) {
 		if len(pins) == 0 || isConfirmed && len(pins) != 2 || pins[0].Message.ID() != newPin(2).Message.ID() {
 			t.Fatalf("after %d operations, the pins are %v; confirmed: %t", operationCount, pins, isConfirmed)
 		}
-		requireEqual(t, "number of partial copies", len(files.findPaths("pins"+temporarySuffix)), 0)
+		requireEqual(t, "number of partial copies", len(files.FindPaths("pins"+diskio.TemporarySuffix)), 0)
 	}
 }
 
 func TestDamagedListIsNeitherEmptyNorOverwritten(t *testing.T) {
-	files := newMemoryFileSystem()
+	files := disktest.NewFileSystem()
 	store := openStore(t, testDirectory, Options{files: files})
 	requireNoError(t, errors.Join(store.AddPin(newPin(1)), store.Close()))
-	files.modifyFile(filepath.Join(testDirectory, "pins"), func(data []byte) []byte { return data[:len(data)-1] })
+	files.ModifyFile(filepath.Join(testDirectory, "pins"), func(data []byte) []byte { return data[:len(data)-1] })
 	store = openStore(t, testDirectory, Options{files: files})
 	defer func() { _ = store.Close() }()
 	_, err := store.ListPins()
-	requireEqual(t, "ListPins fails", errors.Is(err, ErrCorrupt), true)
-	requireEqual(t, "AddPin fails", errors.Is(store.AddPin(newPin(2)), ErrCorrupt), true)
+	requireEqual(t, "ListPins fails", errors.Is(err, diskformat.ErrCorrupt), true)
+	requireEqual(t, "AddPin fails", errors.Is(store.AddPin(newPin(2)), diskformat.ErrCorrupt), true)
 }
 
 func TestListsAreBounded(t *testing.T) {
-	store := openStore(t, testDirectory, Options{files: newMemoryFileSystem()})
+	store := openStore(t, testDirectory, Options{files: disktest.NewFileSystem()})
 	defer func() { _ = store.Close() }()
 	for serial := range maxPinCount {
 		requireNoError(t, errors.Join(store.AddPin(newPin(serial)), store.PutWatch(Watch{Name: fmt.Sprint(serial % maxWatchCount)})))
@@ -70,7 +73,7 @@ func FuzzDecodeLists(f *testing.F) {
 }
 
 func checkListEncoding[Item any](t *testing.T, list *listFile[Item], body []byte) {
-	data := encodeDocument(list.magic, testNetwork, body)
+	data := diskformat.EncodeDocument(list.format, testNetwork, body)
 	if items, err := list.decodeItems(data); err == nil {
 		requireEqual(t, "encoding", string(list.encodeItems(items)), string(data))
 	}

@@ -11,6 +11,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskio"
 )
 
 // diskLog implements inbox.Log. Appends go to the tail in memory; the commit
@@ -24,7 +25,7 @@ type diskLog struct {
 	hidden    hiddenTable
 	history   historyTable
 	renewed   renewedTable
-	files     *retryingFileSystem
+	files     *diskio.RetryingFileSystem
 	directory string
 	options   Options
 	salt      message.Salt

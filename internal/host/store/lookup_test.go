@@ -8,13 +8,14 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/disktest"
 )
 
 // FindEntry finds exactly the synced and retained messages, whether their keys are in memory, in files or forgotten.
 func TestFindEntryEqualsRead(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
-			store := openStore(t, testDirectory, Options{files: newMemoryFileSystem(), tailSize: 1, keyFlushCount: 500, RetentionSize: 400_000})
+			store := openStore(t, testDirectory, Options{files: disktest.NewFileSystem(), tailSize: 1, keyFlushCount: 500, RetentionSize: 400_000})
 			defer func() { _ = store.Close() }()
 			log := store.Log()
 			createMessage := func(position inbox.Position) *message.Message {

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/disktest"
 )
 
 const testDirectory = "data"
@@ -91,13 +92,13 @@ func advanceTime(duration time.Duration) {
 }
 
 // killStore ends a store as a killed process does, with no further I/O.
-func killStore(t failer, store *Store, files *memoryFileSystem) {
+func killStore(t failer, store *Store, files *disktest.FileSystem) {
 	t.Helper()
-	files.haltAfter(0)
+	files.HaltAfter(0)
 	if store.Close() == nil {
 		t.Fatalf("Close succeeded on a halted machine")
 	}
-	files.setFault(nil)
+	files.SetFault(nil)
 }
 
 // completeRead repeats read while its result is pending.

@@ -10,6 +10,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/host/diskio"
 )
 
 // retentionGranularity is the least number of segments into which RetentionSize and RetentionAge are divided.
@@ -21,7 +22,7 @@ func (log *diskLog) runMaintenance() {
 	for {
 		err := errors.Join(log.maintainWithReserve(), log.flushArchive())
 		log.setFailure(&log.maintenanceErr, err)
-		if !isDiskFull(err) {
+		if !diskio.IsDiskFull(err) {
 			log.saveHistory()
 		}
 		delay, interruption := retryInterval, signal(nil)
@@ -141,7 +142,7 @@ func (log *diskLog) removeSegmentsBefore(start inbox.Position) {
 // been unlisted since the manifest was read or saved.
 func (log *diskLog) deleteGarbage() error {
 	// A segment is listed before its files are created, so this order misses none.
-	names, err := log.files.listDirectory(log.directory)
+	names, err := log.files.ListDirectory(log.directory)
 	if err != nil {
 		return err
 	}
@@ -159,7 +160,7 @@ func (log *diskLog) deleteGarbage() error {
 	}
 	for _, name := range names {
 		if isLogFile(name) && !isListed[name] {
-			err = cmp.Or(err, removeIfExists(log.files, log.getPath(name))) // One file must not keep the others.
+			err = cmp.Or(err, diskio.RemoveIfExists(log.files, log.getPath(name))) // One file must not keep the others.
 		}
 	}
 	if log.hasGarbage = err != nil; err != nil {

@@ -12,6 +12,8 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const manifestName = "manifest"
@@ -58,45 +60,45 @@ func (root *manifest) clone() manifest {
 }
 
 func (root *manifest) encode(network keys.NetworkID) []byte {
-	body := appendValue(nil, root.manifestHeader)
-	body = appendList(appendList(body, root.epochs), root.segments)
-	body = appendList(appendList(body, root.keyFiles), root.checkpointRanges)
+	body := diskformat.AppendValue(nil, root.manifestHeader)
+	body = diskformat.AppendList(diskformat.AppendList(body, root.epochs), root.segments)
+	body = diskformat.AppendList(diskformat.AppendList(body, root.keyFiles), root.checkpointRanges)
 	body = appendProgress(body, root.progress)
-	size := fileHeaderSize + len(network) + len(body) + listCountSize + checksumSize
-	return encodeDocument(manifestMagic, network, appendList(body, make([]byte, -size&(manifestPageSize-1))))
+	size := diskformat.HeaderSize + len(network) + len(body) + diskformat.ListCountSize + diskformat.ChecksumSize
+	return diskformat.EncodeDocument(manifestFormat, network, diskformat.AppendList(body, make([]byte, -size&(manifestPageSize-1))))
 }
 
 func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
-	body, err := decodeDocument(manifestMagic, network, data)
+	body, err := diskformat.DecodeDocument(manifestFormat, network, data)
 	if err != nil {
 		return manifest{}, err
 	}
-	input := &decoder{remaining: body}
+	input := &diskformat.Decoder{Remaining: body}
 	var root manifest
-	if readFileVersion(data) == 1 {
+	if diskformat.ReadVersion(data) == 1 {
 		root = decodeManifestV1(input)
 	} else {
 		root = manifest{
-			decodeValue[manifestHeader](input), decodeList[epoch](input), decodeList[segment](input),
-			decodeList[keyFileInfo](input), decodeList[chain.Range](input), decodeProgress(input, readFileVersion(data)),
+			diskformat.DecodeValue[manifestHeader](input), diskformat.DecodeList[epoch](input), diskformat.DecodeList[segment](input),
+			diskformat.DecodeList[keyFileInfo](input), diskformat.DecodeList[chain.Range](input), decodeProgress(input, diskformat.ReadVersion(data)),
 		}
 	}
-	if readFileVersion(data) >= 4 {
-		decodeList[byte](input)
+	if diskformat.ReadVersion(data) >= 4 {
+		diskformat.DecodeList[byte](input)
 	}
-	if err := input.finish(); err != nil {
+	if err := input.Finish(); err != nil {
 		return manifest{}, err
 	}
 	end := root.Start
 	for _, listed := range root.segments {
 		if listed.First != end || listed.Count > maxSegmentEntryCount {
-			return manifest{}, fmt.Errorf("%w: segment %d with %d entries follows position %d", ErrCorrupt, listed.First, listed.Count, end)
+			return manifest{}, fmt.Errorf("%w: segment %d with %d entries follows position %d", diskformat.ErrCorrupt, listed.First, listed.Count, end)
 		}
 		end = listed.getEnd()
 	}
 	if len(root.epochs) == 0 || root.IndexedEnd < root.Start || max(root.IndexedEnd, root.progress.LogEnd) > end {
 		return manifest{}, fmt.Errorf("%w: %d epochs, indexed end %d and progress up to %d for positions %d to %d",
-			ErrCorrupt, len(root.epochs), root.IndexedEnd, root.progress.LogEnd, root.Start, end)
+			diskformat.ErrCorrupt, len(root.epochs), root.IndexedEnd, root.progress.LogEnd, root.Start, end)
 	}
 	return root, nil
 }
@@ -104,24 +106,24 @@ func decodeManifest(network keys.NetworkID, data []byte) (manifest, error) {
 // readManifest returns the first intact copy and its version. A file of an earlier version has only one.
 func (log *diskLog) readManifest() (root manifest, version uint32, err error) {
 	path := log.getPath(manifestName)
-	fileSize, err := getFileSize(log.files, path)
+	fileSize, err := diskio.GetFileSize(log.files, path)
 	if err != nil {
 		return manifest{}, 0, err
 	}
 	copySize := fileSize / manifestCopyCount
 	for _, part := range [...]struct{ offset, size int64 }{{0, copySize}, {copySize, copySize}, {0, fileSize}} {
 		data := make([]byte, part.size)
-		if err = readRange(log.files, path, part.offset, data); err != nil {
+		if err = diskio.ReadRange(log.files, path, part.offset, data); err != nil {
 			continue
 		}
 		if root, err = decodeManifest(log.options.Network, data); err == nil {
-			return root, readFileVersion(data), nil
+			return root, diskformat.ReadVersion(data), nil
 		}
-		if errors.Is(err, ErrWrongNetwork) {
+		if errors.Is(err, diskformat.ErrWrongNetwork) {
 			break
 		}
 		if first, firstErr := decodeManifest(log.options.Network, cutSecondCopy(data)); firstErr == nil {
-			return first, readFileVersion(data), nil
+			return first, diskformat.ReadVersion(data), nil
 		}
 	}
 	return manifest{}, 0, err
@@ -148,7 +150,7 @@ func (log *diskLog) writeManifest() error {
 	root.progress.RosterSerial = max(staged.RosterSerial, log.progress.rosterSerial, log.progress.savedRosterSerial)
 	log.mutex.Unlock()
 
-	if err := replaceFile(log.files, filepath.Join(log.directory, manifestName), slices.Repeat(root.encode(log.options.Network), manifestCopyCount), fileMode); err != nil {
+	if err := diskio.ReplaceFile(log.files, filepath.Join(log.directory, manifestName), slices.Repeat(root.encode(log.options.Network), manifestCopyCount), diskio.FileMode); err != nil {
 		return fmt.Errorf("write the manifest: %w", err)
 	}
 

@@ -4,6 +4,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
 )
 
 // The releases without checkpoints wrote version 1 of the manifest. The first write of the manifest
@@ -28,16 +29,16 @@ type manifestHeaderV1 struct {
 }
 
 // decodeManifestV1 returns a manifest whose Progress awaits migrateProgress.
-func decodeManifestV1(input *decoder) manifest {
-	header := decodeValue[manifestHeaderV1](input)
+func decodeManifestV1(input *diskformat.Decoder) manifest {
+	header := diskformat.DecodeValue[manifestHeaderV1](input)
 	if header.RefusedFrom != 0 {
 		header.CompleteUntil = min(header.CompleteUntil, header.RefusedFrom)
 	}
 	root := manifest{
 		manifestHeader{header.Salt, header.Start, header.RemovedUntil, header.IndexedEnd, header.FirstIndexedHour, header.FirstIndexedHour},
-		decodeList[epoch](input), decodeList[segment](input), decodeList[keyFileInfo](input), nil,
+		diskformat.DecodeList[epoch](input), diskformat.DecodeList[segment](input), diskformat.DecodeList[keyFileInfo](input), nil,
 		&inbox.Progress{Migrated: inbox.Migrated{
-			CompleteUntil: header.CompleteUntil, MissedUntil: header.MissedUntil, ChannelGaps: decodeList[inbox.Gap](input),
+			CompleteUntil: header.CompleteUntil, MissedUntil: header.MissedUntil, ChannelGaps: diskformat.DecodeList[inbox.Gap](input),
 		}},
 	}
 	for index := range root.segments {

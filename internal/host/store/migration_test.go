@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/diskformat"
 	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
@@ -18,12 +19,12 @@ import (
 func (d *desk) upgradeDesk(completeUntil, missedUntil clock.Network) {
 	advanceTime(time.Second)
 	killStore(d.t, d.Store, d.files)
-	d.files.modifyFile(d.log.getPath(manifestName), func(data []byte) []byte {
+	d.files.ModifyFile(d.log.getPath(manifestName), func(data []byte) []byte {
 		root, err := decodeManifest(testNetwork, data[:len(data)/manifestCopyCount])
 		requireNoError(d.t, err)
-		data = append(byteOrder.AppendUint32([]byte(manifestMagic), 1), testNetwork[:]...)
-		data = appendValue(data, manifestHeaderV1{Salt: root.Salt, CompleteUntil: completeUntil, MissedUntil: missedUntil})
-		return appendChecksum(appendList(appendList(appendList(appendList(data, root.epochs), root.segments), root.keyFiles), []inbox.Gap{}), 0, 0)
+		data = append(byteOrder.AppendUint32([]byte(manifestFormat.Magic), 1), testNetwork[:]...)
+		data = diskformat.AppendValue(data, manifestHeaderV1{Salt: root.Salt, CompleteUntil: completeUntil, MissedUntil: missedUntil})
+		return diskformat.AppendChecksum(diskformat.AppendList(diskformat.AppendList(diskformat.AppendList(diskformat.AppendList(data, root.epochs), root.segments), root.keyFiles), []inbox.Gap{}), 0, 0)
 	})
 	d.Store = openStore(d.t, testDirectory, d.options)
 	d.startInbox()

@@ -15,6 +15,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/disktest"
 )
 
 // logModel is what a log that never removes anything would contain.
@@ -38,7 +39,7 @@ func (model logModel) clone() logModel {
 type logMachine struct {
 	logModel
 	options Options
-	files   *memoryFileSystem
+	files   *disktest.FileSystem
 	store   *Store
 	log     inbox.Log
 	salt    message.Salt
@@ -49,7 +50,7 @@ type logMachine struct {
 	lostMessages []*message.Message
 	// issuedCursors has every cursor with the last entry before it.
 	issuedCursors map[string]logEntry
-	backupFiles   *memoryFileSystem
+	backupFiles   *disktest.FileSystem
 	backupModel   logModel
 	backupSynced  inbox.Position
 }
@@ -59,7 +60,7 @@ func TestLogMatchesModel(t *testing.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			machine := &logMachine{
 				logModel: logModel{cursors: map[string]inbox.Position{}},
-				files:    newMemoryFileSystem(), issuedCursors: map[string]logEntry{},
+				files:    disktest.NewFileSystem(), issuedCursors: map[string]logEntry{},
 				options: Options{
 					RetentionAge:  rapid.SampledFrom([]time.Duration{0, 10 * time.Second, time.Hour}).Draw(t, "age"),
 					RetentionSize: rapid.SampledFrom([]int64{0, 8000, 40_000}).Draw(t, "size"),
@@ -78,7 +79,7 @@ func TestLogMatchesModel(t *testing.T) {
 				"setRetentionTime": machine.setRetentionTime, "": machine.check,
 			})
 			requireNoError(t, machine.store.Close())
-			requireEqual(t, "count of open files", machine.files.openCount, 0)
+			requireEqual(t, "count of open files", machine.files.OpenCount, 0)
 		})
 	})
 }
@@ -148,7 +149,7 @@ func (machine *logMachine) reopen(t *rapid.T) {
 
 // crash halts in the middle of some work, perhaps again during the recovery.
 func (machine *logMachine) crash(t *rapid.T) {
-	machine.files.haltAfter(rapid.IntRange(0, 60).Draw(t, "operationCount"))
+	machine.files.HaltAfter(rapid.IntRange(0, 60).Draw(t, "operationCount"))
 	machine.setProgress(t)
 	machine.appendEntries(t)
 	machine.setProgress(t)
@@ -163,21 +164,21 @@ func (machine *logMachine) restart(t *rapid.T) {
 	machine.storedSerial = machine.log.StoredProgress().CompleteUntil
 	for {
 		if rapid.Bool().Draw(t, "losesPower") {
-			machine.files.losePower(rapid.Uint64().Draw(t, "powerLossSeed"))
+			machine.files.LosePower(rapid.Uint64().Draw(t, "powerLossSeed"))
 		}
 		if !rapid.Bool().Draw(t, "crashesInRecovery") {
 			break
 		}
-		machine.files.haltAfter(rapid.IntRange(0, 30).Draw(t, "operationCount"))
+		machine.files.HaltAfter(rapid.IntRange(0, 30).Draw(t, "operationCount"))
 		options := machine.options
 		options.Network = testNetwork
 		if store, err := Open(testDirectory, options); err == nil {
 			killStore(t, store, machine.files)
 			syncedEnd = store.Log().SyncedEnd()
-		} else if !errors.Is(err, errHalted) {
-			t.Fatalf("Open failed with %v; expected %v", err, errHalted)
+		} else if !errors.Is(err, disktest.ErrHalted) {
+			t.Fatalf("Open failed with %v; expected %v", err, disktest.ErrHalted)
 		}
-		machine.files.setFault(nil)
+		machine.files.SetFault(nil)
 	}
 	machine.open(t)
 	machine.acceptLoss(t, syncedEnd)
@@ -201,9 +202,9 @@ func (machine *logMachine) acceptLoss(t *rapid.T, syncedEnd inbox.Position) {
 
 // failWrites fails one operation for a while, and then repairs it or restarts.
 func (machine *logMachine) failWrites(t *rapid.T) {
-	failed := rapid.SampledFrom([]operation{operationWrite, operationSync, operationSyncDirectory, operationRename, operationOpen, operationRemove}).Draw(t, "operation")
+	failed := rapid.SampledFrom([]disktest.Operation{disktest.OperationWrite, disktest.OperationSync, disktest.OperationSyncDirectory, disktest.OperationRename, disktest.OperationOpen, disktest.OperationRemove}).Draw(t, "operation")
 	successCount := rapid.IntRange(0, 6).Draw(t, "successCount")
-	machine.files.setFault(func(called operation, _ string) error {
+	machine.files.SetFault(func(called disktest.Operation, _ string) error {
 		if called == failed {
 			if successCount--; successCount < 0 {
 				return syscall.ENOSPC
@@ -224,13 +225,13 @@ func (machine *logMachine) failWrites(t *rapid.T) {
 	if rapid.Bool().Draw(t, "restarts") {
 		machine.restart(t)
 	} else {
-		machine.files.setFault(nil)
+		machine.files.SetFault(nil)
 		machine.wait(t)
 	}
 }
 
 func (machine *logMachine) backUp(*rapid.T) {
-	machine.backupFiles, machine.backupModel, machine.backupSynced = machine.files.clone(), machine.clone(), machine.log.SyncedEnd()
+	machine.backupFiles, machine.backupModel, machine.backupSynced = machine.files.Clone(), machine.clone(), machine.log.SyncedEnd()
 }
 
 func (machine *logMachine) rollBack(t *rapid.T) {
@@ -238,7 +239,7 @@ func (machine *logMachine) rollBack(t *rapid.T) {
 		t.Skip("there is no backup")
 	}
 	requireNoError(t, machine.store.Close())
-	machine.files, machine.logModel, machine.lostMessages = machine.backupFiles.clone(), machine.backupModel.clone(), nil
+	machine.files, machine.logModel, machine.lostMessages = machine.backupFiles.Clone(), machine.backupModel.clone(), nil
 	machine.open(t)
 	machine.acceptLoss(t, machine.backupSynced)
 }

@@ -13,6 +13,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/disktest"
 )
 
 // readFault fails the reads of the files with one of suffixes, or of all files if there is none.
@@ -31,18 +32,18 @@ var readFaults = map[string]readFault{
 type faultyDisk struct {
 	*Store
 	t       *testing.T
-	files   *memoryFileSystem
+	files   *disktest.FileSystem
 	options Options
 }
 
-const operationReadAt operation = "read at"
+const operationReadAt disktest.Operation = "read at"
 
 func runOnFaultyDisk(t *testing.T, options Options, run func(*testing.T, *faultyDisk)) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := &faultyDisk{t: t, files: newMemoryFileSystem(), options: options}
+		disk := &faultyDisk{t: t, files: disktest.NewFileSystem(), options: options}
 		disk.options.Network, disk.options.tailSize = testNetwork, 1
 		disk.options.files = &hookedFileSystem{disk.files, func(path string, _ int64) error {
-			return disk.files.run(operationReadAt, path, func() error { return nil })
+			return disk.files.RunOperation(operationReadAt, path, func() error { return nil })
 		}}
 		disk.Store = openStore(t, testDirectory, disk.options)
 		defer func() { _ = disk.Close() }()
@@ -59,7 +60,7 @@ func runWithEachReadFault(t *testing.T, options Options, run func(*testing.T, *f
 }
 
 func (disk *faultyDisk) startFault(fault readFault) {
-	disk.files.setFault(func(called operation, path string) error {
+	disk.files.SetFault(func(called disktest.Operation, path string) error {
 		if called == operationReadAt && (fault.suffixes == nil || slices.Contains(fault.suffixes, filepath.Ext(path))) {
 			return fault.errno
 		}
@@ -74,7 +75,7 @@ func (disk *faultyDisk) markUnmatched() {
 }
 
 func (disk *faultyDisk) reopenStore() {
-	disk.files.setFault(nil)
+	disk.files.SetFault(nil)
 	advanceTime(time.Minute)
 	requireNoError(disk.t, disk.Close())
 	disk.Store = openStore(disk.t, testDirectory, disk.options)
@@ -91,7 +92,7 @@ func TestReadOutageHidesNoEntryAfterwards(t *testing.T) {
 		}
 		_, _ = disk.Log().ReadMessage(0)
 		advanceTime(time.Minute)
-		disk.files.setFault(nil)
+		disk.files.SetFault(nil)
 		_, _ = disk.Log().ReadMessage(0) // may return the failure
 		requireSameMessage(t, readMessage(t, disk.Log(), 0), messages[0])
 		requireEqual(t, "unreadable count", len(findUnreadable(t, disk.Store, messages)), 0)
@@ -134,7 +135,7 @@ func TestUnreadableEndOfOneFilePreventsNoStart(t *testing.T) {
 			messages := appendMessages(disk.Log(), 4, 10)
 			advanceTime(time.Second)
 			killStore(t, disk.Store, disk.files)
-			disk.files.modifyFile(disk.files.findPaths(segmentSuffix)[0], func(data []byte) []byte { return append(data, make([]byte, 5000)...) })
+			disk.files.ModifyFile(disk.files.FindPaths(segmentSuffix)[0], func(data []byte) []byte { return append(data, make([]byte, 5000)...) })
 			disk.startFault(readFault{syscall.EIO, []string{suffix}})
 			disk.Store = openStore(t, testDirectory, disk.options)
 			requireEqual(t, "End", disk.Log().End(), 4)
@@ -150,7 +151,7 @@ func TestNoEntryIsSyncedBeforeTheSerialOfItsRoster(t *testing.T) {
 	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
 		appendMessages(disk.Log(), 1, 10)
 		advanceTime(time.Second)
-		disk.files.setFault(func(_ operation, path string) error {
+		disk.files.SetFault(func(_ disktest.Operation, path string) error {
 			if strings.Contains(path, manifestName) {
 				return syscall.ENOSPC
 			}
@@ -205,8 +206,8 @@ func TestKeyFileWithBadPageIsRebuiltFromTheIndexes(t *testing.T) {
 	runOnFaultyDisk(t, Options{keyFlushCount: 8}, func(t *testing.T, disk *faultyDisk) {
 		messages := appendMessages(disk.Log(), 20, 10)
 		disk.reopenStore()
-		badPath := disk.files.findPaths(keyFileSuffix)[0]
-		disk.files.setFault(func(called operation, path string) error {
+		badPath := disk.files.FindPaths(keyFileSuffix)[0]
+		disk.files.SetFault(func(called disktest.Operation, path string) error {
 			if called == operationReadAt && path == badPath {
 				return syscall.EIO
 			}
@@ -214,7 +215,7 @@ func TestKeyFileWithBadPageIsRebuiltFromTheIndexes(t *testing.T) {
 		})
 		requireKeys(t, disk.Log(), messages)
 		advanceTime(time.Minute)
-		requireEqual(t, "presence of the unreadable file", slices.Contains(disk.files.findPaths(keyFileSuffix), badPath), false)
+		requireEqual(t, "presence of the unreadable file", slices.Contains(disk.files.FindPaths(keyFileSuffix), badPath), false)
 		disk.reopenStore()
 		requireKeys(t, disk.Log(), messages)
 	})
@@ -226,14 +227,14 @@ func (disk *faultyDisk) appendAndRemoveMessages(count int) (messages []*message.
 	allowRetention(disk.Log(), clock.Network(2*time.Hour))
 	disk.reopenStore()
 	requireEqual(disk.t, "start", int(disk.Log().Start()), count)
-	return messages, disk.files.findPaths(keyFileSuffix)[0]
+	return messages, disk.files.FindPaths(keyFileSuffix)[0]
 }
 
 func TestParityRestoresOneBlockOfRemovedKeys(t *testing.T) {
 	for _, isUnreadable := range []bool{false, true} {
 		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
 			messages, badPath := disk.appendAndRemoveMessages(1200)
-			disk.files.modifyFile(badPath, func(data []byte) []byte {
+			disk.files.ModifyFile(badPath, func(data []byte) []byte {
 				data[getBlockOffset(1)] ^= 1
 				return data
 			})
@@ -251,13 +252,13 @@ func TestParityRestoresOneBlockOfRemovedKeys(t *testing.T) {
 }
 
 func TestUnreadableKeyFileOfUnmatchedEntriesBlocksLookupsOnlyUntilItIsDeleted(t *testing.T) {
-	for _, failed := range []operation{operationOpen, operationReadAt} {
+	for _, failed := range []disktest.Operation{disktest.OperationOpen, operationReadAt} {
 		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
 			disk.markUnmatched()
 			_, badPath := disk.appendAndRemoveMessages(20)
 			requireNoError(t, disk.Close())
-			disk.files.setFault(func(called operation, path string) error {
-				if called == failed && path == badPath && (failed == operationReadAt || disk.files.cached[path] != nil) {
+			disk.files.SetFault(func(called disktest.Operation, path string) error {
+				if called == failed && path == badPath && (failed == operationReadAt || disk.files.Cached[path] != nil) {
 					return syscall.EIO
 				}
 				return nil
@@ -266,7 +267,7 @@ func TestUnreadableKeyFileOfUnmatchedEntriesBlocksLookupsOnlyUntilItIsDeleted(t 
 			key := getKey(disk.Log(), newMessage(100, 1, 10))
 			_, err := disk.log.searchKeyFiles(key)
 			requireError(t, err, syscall.EIO)
-			requireNoError(t, disk.files.remove(badPath))
+			requireNoError(t, disk.files.Remove(badPath))
 			_, isLogged := findKey(t, disk.Log(), key)
 			requireEqual(t, "isLogged", isLogged, false)
 		})
@@ -277,8 +278,8 @@ func TestSlowSyncsAreNoFailure(t *testing.T) {
 	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
 		appendMessages(disk.Log(), 1, 10)
 		advanceTime(time.Second)
-		disk.files.setFault(func(called operation, _ string) error {
-			if called == operationSync {
+		disk.files.SetFault(func(called disktest.Operation, _ string) error {
+			if called == disktest.OperationSync {
 				time.Sleep(4 * time.Second)
 			}
 			return nil
@@ -293,7 +294,7 @@ func TestKeyFileIsRepairedBeforeItsIndexesAreRemoved(t *testing.T) {
 	runOnFaultyDisk(t, Options{RetentionAge: time.Hour, keyFlushCount: 8}, func(t *testing.T, disk *faultyDisk) {
 		messages := appendMessages(disk.Log(), 20, 10)
 		disk.reopenStore()
-		disk.files.modifyFile(disk.files.findPaths(keyFileSuffix)[0], func(data []byte) []byte {
+		disk.files.ModifyFile(disk.files.FindPaths(keyFileSuffix)[0], func(data []byte) []byte {
 			data[keyBlockSize] ^= 1
 			return data[:len(data)-keyBlockSize] // without the parity, as in version 1
 		})
@@ -305,12 +306,12 @@ func TestKeyFileIsRepairedBeforeItsIndexesAreRemoved(t *testing.T) {
 }
 
 func TestFailedReadOfAReaderIsReported(t *testing.T) {
-	for failed, errno := range map[operation]error{operationOpen: syscall.EMFILE, operationReadAt: syscall.EIO} {
+	for failed, errno := range map[disktest.Operation]error{disktest.OperationOpen: syscall.EMFILE, operationReadAt: syscall.EIO} {
 		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
 			appendMessages(disk.Log(), 3, 10)
 			advanceTime(time.Second)
-			disk.files.failOperation(failed, errno)
-			time.AfterFunc(5*time.Second, func() { disk.files.setFault(nil) })
+			disk.files.FailOperation(failed, errno)
+			time.AfterFunc(5*time.Second, func() { disk.files.SetFault(nil) })
 			_, _, _ = disk.ReadEntries("", 1)
 			requireError(t, disk.ReadErr(), errno)
 		})
@@ -322,7 +323,7 @@ func TestBlockedCommitCountsAsFailing(t *testing.T) {
 		appendMessages(disk.Log(), 1, 10)
 		advanceTime(time.Second)
 		resumed := make(chan struct{})
-		disk.files.setFault(func(operation, string) error { <-resumed; return nil })
+		disk.files.SetFault(func(disktest.Operation, string) error { <-resumed; return nil })
 		appendMessages(disk.Log(), 1, 10)
 		advanceTime(10 * time.Second)
 		isFailing, err := disk.Log().IsSyncFailing(), disk.Err()
@@ -341,8 +342,8 @@ func TestDamagedLastCommitIsNoTornTail(t *testing.T) {
 			messages := appendMessages(disk.Log(), 3, 100)
 			advanceTime(time.Second)
 			killStore(t, disk.Store, disk.files)
-			disk.files.losePower(seed)
-			disk.files.modifyFile(disk.files.findPaths(segmentSuffix)[0], func(data []byte) []byte {
+			disk.files.LosePower(seed)
+			disk.files.ModifyFile(disk.files.FindPaths(segmentSuffix)[0], func(data []byte) []byte {
 				data[len(data)-1] ^= 1
 				return data
 			})
@@ -367,13 +368,13 @@ func TestUnreadableKeyFileRaisesFirstIndexedHourBeforeItAnswers(t *testing.T) {
 }
 
 func TestUnreadableKeyFileBlocksNoSearchOfAllHours(t *testing.T) {
-	for _, failed := range []operation{operationOpen, operationReadAt} {
+	for _, failed := range []disktest.Operation{disktest.OperationOpen, operationReadAt} {
 		runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
 			_, badPath := disk.appendAndRemoveMessages(1200)
 			later := newMessage(5000, 2, 10)
 			disk.Log().AppendMessage(later, 0)
 			requireNoError(t, disk.Close())
-			disk.files.setFault(func(called operation, path string) error {
+			disk.files.SetFault(func(called disktest.Operation, path string) error {
 				if called == failed && path == badPath {
 					return syscall.EIO
 				}

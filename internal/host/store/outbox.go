@@ -13,6 +13,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
 )
 
 // The stored types fix the file's layout, whatever becomes of the types of package outbox.
@@ -155,25 +156,25 @@ func encodeOutbox(network keys.NetworkID, snapshot *outbox.Snapshot, nonces outb
 	for _, digest := range snapshot.ExhaustedNames {
 		body = append(append(body, digest.Salt[:]...), digest.Hash[:]...)
 	}
-	body = appendValue(body, storedOutboxTrailer{snapshot.IsRestored, snapshot.IsFromCleanStop, nonces})
+	body = diskformat.AppendValue(body, storedOutboxTrailer{snapshot.IsRestored, snapshot.IsFromCleanStop, nonces})
 	body = byteOrder.AppendUint32(body, uint32(len(snapshot.Runs)))
 	for _, run := range snapshot.Runs {
-		body = appendValue(body, storedRun(run))
+		body = diskformat.AppendValue(body, storedRun(run))
 	}
-	body = appendOutages(appendValue(body, storedScan{snapshot.Epoch, snapshot.ScannedEnd}), snapshot.ShortOutages)
-	return encodeDocument(outboxMagic, network, appendValue(body, storedHoldInterval(snapshot.HoldInterval)))
+	body = appendOutages(diskformat.AppendValue(body, storedScan{snapshot.Epoch, snapshot.ScannedEnd}), snapshot.ShortOutages)
+	return diskformat.EncodeDocument(outboxFormat, network, diskformat.AppendValue(body, storedHoldInterval(snapshot.HoldInterval)))
 }
 
 func appendOutages(output []byte, outages []outbox.Outage) []byte {
 	output = byteOrder.AppendUint32(output, uint32(len(outages)))
 	for _, outage := range outages {
-		output = appendValue(output, storedOutage(outage))
+		output = diskformat.AppendValue(output, storedOutage(outage))
 	}
 	return output
 }
 
-func decodeOutages(input *decoder) (outages []outbox.Outage) {
-	for _, outage := range decodeList[storedOutage](input) {
+func decodeOutages(input *diskformat.Decoder) (outages []outbox.Outage) {
+	for _, outage := range diskformat.DecodeList[storedOutage](input) {
 		outages = append(outages, outbox.Outage(outage))
 	}
 	return outages
@@ -184,20 +185,20 @@ func appendChannel(output []byte, channel outbox.Channel) []byte {
 	if channel.HasReplyReserve {
 		flags = replyReserveFlag
 	}
-	output = appendValue(output, storedChannel{
+	output = diskformat.AppendValue(output, storedChannel{
 		channel.Key, channel.Tag, channel.IsUnlimited,
 		last.Sequence, uint32(last.Hour), last.Digest, last.Origin, channel.UnmeteredCount, flags,
 	})
-	output = appendValue(appendList(output, []byte(channel.Name)), storedNameDigest(channel.NameDigest))
-	output = appendValue(output, storedChannelUse{
+	output = diskformat.AppendValue(diskformat.AppendList(output, []byte(channel.Name)), storedNameDigest(channel.NameDigest))
+	output = diskformat.AppendValue(output, storedChannelUse{
 		channel.IsPublic, channel.SpentBits, int64(channel.SubmittedAt), int64(channel.MinInterval),
 	})
-	return append(appendValue(output, storedChannelListing(channel.Listed)), byte(last.Form))
+	return append(diskformat.AppendValue(output, storedChannelListing(channel.Listed)), byte(last.Form))
 }
 
 // getRecordsSize counts whole tails, so that only a record or a message raises the result.
 func getRecordsSize(records []outbox.Record) int {
-	size := len(records) * (binary.Size(storedRecord{}) + listCountSize + 1 + binary.Size(storedRecordTail{}))
+	size := len(records) * (binary.Size(storedRecord{}) + diskformat.ListCountSize + 1 + binary.Size(storedRecordTail{}))
 	for _, stored := range records {
 		size += len(getMessageBytes(stored))
 	}
@@ -205,15 +206,15 @@ func getRecordsSize(records []outbox.Record) int {
 }
 
 // appendOutboxRecord appends a storedRecord and its message. Every write encodes
-// every record, so it avoids the reflection of appendValue.
+// every record, so it avoids the reflection of diskformat.AppendValue.
 func appendOutboxRecord(output []byte, stored outbox.Record) []byte {
 	receipt, encoded := stored.Receipt, getMessageBytes(stored)
 	output = append(append(output, receipt.ID[:]...), receipt.Tag[:]...)
 	output = byteOrder.AppendUint64(byteOrder.AppendUint32(output, receipt.Sequence), uint64(receipt.Remaining))
-	output = appendList(appendSealedReceipt(append(output, byte(receipt.State)), stored.Sealed), encoded)
+	output = diskformat.AppendList(appendSealedReceipt(append(output, byte(receipt.State)), stored.Sealed), encoded)
 	tail := make([]byte, 0, binary.Size(storedRecordTail{}))
-	tail = byteOrder.AppendUint64(appendValue(appendValue(tail, stored.IsPublic), stored.IsUnlimited), uint64(stored.SubmittedAt))
-	tail = appendValue(appendValue(appendValue(tail, stored.IsChannelClosed), stored.IsWithheld), stored.ArrivalCount)
+	tail = byteOrder.AppendUint64(diskformat.AppendValue(diskformat.AppendValue(tail, stored.IsPublic), stored.IsUnlimited), uint64(stored.SubmittedAt))
+	tail = diskformat.AppendValue(diskformat.AppendValue(diskformat.AppendValue(tail, stored.IsChannelClosed), stored.IsWithheld), stored.ArrivalCount)
 	tail = byteOrder.AppendUint32(append(tail, stored.Renewal.Key[:]...), uint32(stored.Renewal.FirstHour))
 	var flags uint8
 	for bit, isSet := range listPendingFlags(&stored) {
@@ -247,59 +248,59 @@ func getMessageBytes(stored outbox.Record) []byte {
 
 // decodeOutbox leaves the fields that earlier versions lack at zero, which package outbox expects.
 func decodeOutbox(network keys.NetworkID, data []byte) (outbox.Snapshot, outboxNonces, error) {
-	body, err := decodeDocument(outboxMagic, network, data)
+	body, err := diskformat.DecodeDocument(outboxFormat, network, data)
 	if err != nil {
 		return outbox.Snapshot{}, outboxNonces{}, err
 	}
-	input, version := &decoder{remaining: body}, readFileVersion(data)
+	input, version := &diskformat.Decoder{Remaining: body}, diskformat.ReadVersion(data)
 	snapshot := decodeOutboxHead(network, input, version)
-	for _, sealed := range decodeList[storedSealedReceipt](input) {
+	for _, sealed := range diskformat.DecodeList[storedSealedReceipt](input) {
 		snapshot.Sealed = append(snapshot.Sealed, outbox.SealedReceipt(sealed))
 	}
 	if version >= 2 {
-		snapshot.CurrentUntil = decodeValue[clock.Network](input)
+		snapshot.CurrentUntil = diskformat.DecodeValue[clock.Network](input)
 		snapshot.Outages = decodeOutages(input)
 	}
 	var trailer storedOutboxTrailer
 	if version >= 3 {
-		for _, digest := range decodeList[storedNameDigest](input) {
+		for _, digest := range diskformat.DecodeList[storedNameDigest](input) {
 			snapshot.ExhaustedNames = append(snapshot.ExhaustedNames, outbox.NameDigest(digest))
 		}
-		trailer = decodeValue[storedOutboxTrailer](input)
+		trailer = diskformat.DecodeValue[storedOutboxTrailer](input)
 		snapshot.IsRestored, snapshot.IsFromCleanStop = trailer.IsRestored, trailer.IsFromCleanStop
 	}
 	if version >= 5 {
-		for _, run := range decodeList[storedRun](input) {
+		for _, run := range diskformat.DecodeList[storedRun](input) {
 			snapshot.Runs = append(snapshot.Runs, outbox.Run(run))
 		}
 	}
 	if version == 5 {
-		decodeValue[storedLogLosses](input)
+		diskformat.DecodeValue[storedLogLosses](input)
 	} else if version >= 6 {
-		scan := decodeValue[storedScan](input)
+		scan := diskformat.DecodeValue[storedScan](input)
 		snapshot.Epoch, snapshot.ScannedEnd, snapshot.ShortOutages = scan.Epoch, scan.ScannedEnd, decodeOutages(input)
-		snapshot.HoldInterval = outbox.HoldInterval(decodeValue[storedHoldInterval](input))
+		snapshot.HoldInterval = outbox.HoldInterval(diskformat.DecodeValue[storedHoldInterval](input))
 	}
-	if err := input.finish(); err != nil {
+	if err := input.Finish(); err != nil {
 		return outbox.Snapshot{}, outboxNonces{}, err
 	}
 	return snapshot, trailer.Nonces, nil
 }
 
-func decodeOutboxHead(network keys.NetworkID, input *decoder, version uint32) (snapshot outbox.Snapshot) {
-	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
+func decodeOutboxHead(network keys.NetworkID, input *diskformat.Decoder, version uint32) (snapshot outbox.Snapshot) {
+	for count := diskformat.DecodeValue[uint32](input); count > 0 && input.Err == nil; count-- {
 		snapshot.Channels = append(snapshot.Channels, decodeChannel(input, version))
 	}
-	for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
+	for count := diskformat.DecodeValue[uint32](input); count > 0 && input.Err == nil; count-- {
 		snapshot.Records = append(snapshot.Records, decodeOutboxRecord(network, input, version))
 	}
 	return snapshot
 }
 
-func decodeChannel(input *decoder, version uint32) outbox.Channel {
-	stored := decodeValue[storedChannel](input)
+func decodeChannel(input *diskformat.Decoder, version uint32) outbox.Channel {
+	stored := diskformat.DecodeValue[storedChannel](input)
 	channel := outbox.Channel{
-		Name: string(decodeList[byte](input)), Key: stored.Key, Tag: stored.Tag,
+		Name: string(diskformat.DecodeList[byte](input)), Key: stored.Key, Tag: stored.Tag,
 		IsUnlimited: stored.IsUnlimited, UnmeteredCount: stored.UnmeteredCount, HasReplyReserve: stored.Flags&replyReserveFlag != 0,
 		Last: message.Reference{
 			Sequence: stored.LastSequence, Hour: message.Hour(stored.LastHour),
@@ -312,45 +313,45 @@ func decodeChannel(input *decoder, version uint32) outbox.Channel {
 		channel.UnmeteredCount, channel.HasReplyReserve = uint16(min(count, math.MaxUint16)), false
 	}
 	if version >= 2 {
-		channel.NameDigest = outbox.NameDigest(decodeValue[storedNameDigest](input))
-		use := decodeValue[storedChannelUse](input)
+		channel.NameDigest = outbox.NameDigest(diskformat.DecodeValue[storedNameDigest](input))
+		use := diskformat.DecodeValue[storedChannelUse](input)
 		channel.IsPublic = use.IsPublic
 		channel.SpentBits = use.SpentBits
 		channel.SubmittedAt = clock.Network(use.SubmittedAt)
 		channel.MinInterval = time.Duration(use.MinInterval)
 	}
 	if version >= 3 {
-		if listed := decodeValue[storedChannelListing](input); version >= 6 {
+		if listed := diskformat.DecodeValue[storedChannelListing](input); version >= 6 {
 			channel.Listed = outbox.ChannelListing(listed)
 		}
 	}
 	if version >= 4 {
-		channel.Last.Form = decodeValue[message.Form](input)
+		channel.Last.Form = diskformat.DecodeValue[message.Form](input)
 	}
 	return channel
 }
 
-func decodeOutboxRecord(network keys.NetworkID, input *decoder, version uint32) outbox.Record {
-	stored := decodeValue[storedRecord](input)
+func decodeOutboxRecord(network keys.NetworkID, input *diskformat.Decoder, version uint32) outbox.Record {
+	stored := diskformat.DecodeValue[storedRecord](input)
 	decoded := outbox.Record{Sealed: outbox.SealedReceipt(stored.Sealed), Receipt: outbox.Receipt{
 		ID: stored.ID, Tag: stored.Tag, Sequence: stored.Sequence,
 		Remaining: int(stored.Remaining), State: outbox.State(stored.State),
 	}}
-	if encoded := decodeList[byte](input); encoded != nil {
-		decoded.Message, input.err = message.ParseTrusted(network, encoded)
+	if encoded := diskformat.DecodeList[byte](input); encoded != nil {
+		decoded.Message, input.Err = message.ParseTrusted(network, encoded)
 	}
 	decodeRecordFields(input, version, &decoded)
 	if decoded.Receipt.State > outbox.StateListed {
-		input.err = fmt.Errorf("a record has the unknown state %d", stored.State)
+		input.Err = fmt.Errorf("a record has the unknown state %d", stored.State)
 	}
 	if decoded.Search.Result > outbox.SearchGapAfterSending {
-		input.err = fmt.Errorf("a record has the unknown search result %d", decoded.Search.Result)
+		input.Err = fmt.Errorf("a record has the unknown search result %d", decoded.Search.Result)
 	}
 	return decoded
 }
 
 // decodeRecordTail reads the size and the bytes of a storedRecordTail, and restores its trailing zeros.
-func decodeRecordTail(input *decoder, version uint32, decoded *outbox.Record) {
+func decodeRecordTail(input *diskformat.Decoder, version uint32, decoded *outbox.Record) {
 	padded := make([]byte, binary.Size(storedRecordTail{}))
 	ownerOffset, maxSize := len(padded)-binary.Size(chain.Position(0))-len(outbox.Owner{}), len(padded)
 	searchOffset := ownerOffset - binary.Size(storedSearch{})
@@ -362,35 +363,35 @@ func decodeRecordTail(input *decoder, version uint32, decoded *outbox.Record) {
 	case 7:
 		maxSize = ownerOffset + len(outbox.Owner{})
 	}
-	size := int(decodeValue[uint8](input))
+	size := int(diskformat.DecodeValue[uint8](input))
 	if size > maxSize {
-		input.err = fmt.Errorf("a record's tail has %d bytes; expected at most %d", size, maxSize)
+		input.Err = fmt.Errorf("a record's tail has %d bytes; expected at most %d", size, maxSize)
 		return
 	}
 	for index := range size {
-		padded[index] = decodeValue[byte](input)
+		padded[index] = diskformat.DecodeValue[byte](input)
 	}
 	if version == 5 {
 		clear(padded[searchOffset:])
 	}
-	decodeValue[storedRecordTail](&decoder{remaining: padded}).copyTo(decoded)
+	diskformat.DecodeValue[storedRecordTail](&diskformat.Decoder{Remaining: padded}).copyTo(decoded)
 }
 
 // decodeRecordFields reads what follows a record's message.
-func decodeRecordFields(input *decoder, version uint32, decoded *outbox.Record) {
+func decodeRecordFields(input *diskformat.Decoder, version uint32, decoded *outbox.Record) {
 	if version >= 5 {
 		decodeRecordTail(input, version, decoded)
 		return
 	}
 	var tail storedRecordTail
 	if version >= 2 {
-		tail.SubmittedAt = decodeValue[clock.Network](input)
+		tail.SubmittedAt = diskformat.DecodeValue[clock.Network](input)
 	}
 	if version >= 3 {
-		tail.Flags = decodeValue[storedRecordFlags](input)
+		tail.Flags = diskformat.DecodeValue[storedRecordFlags](input)
 	}
 	if version >= 4 {
-		tail.Renewal, tail.Exposure = decodeValue[storedRenewal](input), decodeValue[storedExposure](input)
+		tail.Renewal, tail.Exposure = diskformat.DecodeValue[storedRenewal](input), diskformat.DecodeValue[storedExposure](input)
 	}
 	tail.copyTo(decoded)
 }

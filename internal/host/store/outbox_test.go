@@ -10,6 +10,9 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 func newSnapshot(serial int) outbox.Snapshot {
@@ -25,7 +28,7 @@ func newSnapshot(serial int) outbox.Snapshot {
 }
 
 func TestOutboxRoundTripAndErasure(t *testing.T) {
-	files := newMemoryFileSystem()
+	files := disktest.NewFileSystem()
 	store := openStore(t, testDirectory, Options{files: files})
 	requireStored := func(expected outbox.Snapshot) {
 		actual, err := store.ReadOutbox()
@@ -40,15 +43,15 @@ func TestOutboxRoundTripAndErasure(t *testing.T) {
 	requireStored(outbox.Snapshot{})
 	requireNoError(t, store.Close())
 	requireError(t, store.WriteOutbox(&snapshot), ErrClosed)
-	for path, node := range files.durable {
-		if bytes.Contains(node.durable, snapshot.Records[0].Receipt.ID[:]) {
+	for path, node := range files.Durable {
+		if bytes.Contains(node.Durable, snapshot.Records[0].Receipt.ID[:]) {
 			t.Errorf("%s still has an erased record", path)
 		}
 	}
 }
 
 func TestCorruptOutboxIsAnError(t *testing.T) {
-	files := newMemoryFileSystem()
+	files := disktest.NewFileSystem()
 	store := openStore(t, testDirectory, Options{files: files})
 	snapshot := newSnapshot(1)
 	for _, damage := range []func([]byte) []byte{
@@ -57,9 +60,9 @@ func TestCorruptOutboxIsAnError(t *testing.T) {
 		func(data []byte) []byte { data[100] ^= 1; data[outboxPageSize+101] ^= 1; return data },
 	} {
 		requireNoError(t, store.WriteOutbox(&snapshot))
-		files.modifyFile(filepath.Join(testDirectory, outboxName), damage)
+		files.ModifyFile(filepath.Join(testDirectory, outboxName), damage)
 		_, err := store.ReadOutbox()
-		requireError(t, err, ErrCorrupt)
+		requireError(t, err, diskformat.ErrCorrupt)
 	}
 	requireNoError(t, store.Close())
 }
@@ -68,11 +71,11 @@ func TestCorruptOutboxIsAnError(t *testing.T) {
 func TestOutboxWriteReportsItsOutcome(t *testing.T) {
 	previous, next := newSnapshot(1), newSnapshot(2)
 	for seed := range 80 {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files})
 		requireNoError(t, store.WriteOutbox(&previous))
 		successCount := seed % 8
-		files.setFault(func(operation, string) error {
+		files.SetFault(func(disktest.Operation, string) error {
 			if successCount--; successCount == -1 {
 				return syscall.ENOSPC
 			}
@@ -80,17 +83,17 @@ func TestOutboxWriteReportsItsOutcome(t *testing.T) {
 		})
 		writeErr := store.WriteOutbox(&next)
 		killStore(t, store, files)
-		files.losePower(uint64(seed))
+		files.LosePower(uint64(seed))
 
 		store = openStore(t, testDirectory, Options{files: files})
 		stored, err := store.ReadOutbox()
 		requireNoError(t, err)
 		isNext := reflect.DeepEqual(stored, next)
 		requireEqual(t, "one of the snapshots is stored", isNext || reflect.DeepEqual(stored, previous), true)
-		if !errors.Is(writeErr, ErrOutcomeUnknown) {
+		if !errors.Is(writeErr, diskio.ErrOutcomeUnknown) {
 			requireEqual(t, "the new snapshot is stored", isNext, writeErr == nil)
 		}
-		requireEqual(t, "a temporary file remains", files.cached[filepath.Join(testDirectory, outboxName+temporarySuffix)] != nil, false)
+		requireEqual(t, "a temporary file remains", files.Cached[filepath.Join(testDirectory, outboxName+diskio.TemporarySuffix)] != nil, false)
 		requireNoError(t, store.Close())
 	}
 }

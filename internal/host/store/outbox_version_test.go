@@ -10,6 +10,7 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
 )
 
 // newVersion1Snapshot returns the content of testdata/outbox-version-1, which the first release wrote.
@@ -139,9 +140,9 @@ func TestOutboxKeepsTheReplyReserve(t *testing.T) {
 
 func TestExposureOfAnEarlierVersionCountsAsBroadcasts(t *testing.T) {
 	for exposure, expected := range map[float32]uint16{0: 2, 60: 2, 61: 3, 1e9: math.MaxUint16} {
-		encoded := appendValue(nil, storedChannel{LastSequence: 2})
-		encoded = appendList(appendValue(encoded[:len(encoded)-4], exposure), []byte("name"))
-		requireEqual(t, "UnmeteredCount", decodeChannel(&decoder{remaining: encoded}, 1).UnmeteredCount, expected)
+		encoded := diskformat.AppendValue(nil, storedChannel{LastSequence: 2})
+		encoded = diskformat.AppendList(diskformat.AppendValue(encoded[:len(encoded)-4], exposure), []byte("name"))
+		requireEqual(t, "UnmeteredCount", decodeChannel(&diskformat.Decoder{Remaining: encoded}, 1).UnmeteredCount, expected)
 	}
 }
 
@@ -161,15 +162,15 @@ func TestOutboxKeepsEachPendingFlag(t *testing.T) {
 
 func TestOutboxOfALaterVersionIsRefused(t *testing.T) {
 	data := encodeOutbox(testNetwork, &outbox.Snapshot{}, outboxNonces{})
-	data[fileHeaderSize-1]++
+	data[diskformat.HeaderSize-1]++
 	_, _, err := decodeOutbox(testNetwork, data)
-	requireError(t, err, ErrUnknownVersion)
+	requireError(t, err, diskformat.ErrUnknownVersion)
 }
 
 // The reserve for an erasure has little room for growth, so an upgrade must add nothing per final record.
 func TestFinalRecordIsNoLargerThanInVersion2(t *testing.T) {
 	record := outbox.Record{Receipt: outbox.Receipt{State: outbox.StateAccepted}, IsPublic: true, IsUnlimited: true}
-	version2Size := binary.Size(storedRecord{}) + listCountSize + binary.Size(record.SubmittedAt)
+	version2Size := binary.Size(storedRecord{}) + diskformat.ListCountSize + binary.Size(record.SubmittedAt)
 	if size := len(appendOutboxRecord(nil, record)); size > version2Size {
 		t.Errorf("the record has %d bytes; expected at most %d", size, version2Size)
 	}

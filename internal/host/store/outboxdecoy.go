@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 // Each write of the outbox creates a file, and each request adds a write to the fixed schedule. A file system that numbers its inodes
@@ -30,7 +32,7 @@ func (balance *decoyBalance) recordWrite() {
 		balance.countedUntil = earliest
 	}
 	for ; balance.countedUntil.Before(now); balance.countedUntil = balance.countedUntil.Add(outbox.WriteInterval) {
-		balance.dueCount += minIntervalFileCount + int(generateRandomID()%(maxIntervalFileCount-minIntervalFileCount+1))
+		balance.dueCount += minIntervalFileCount + int(diskformat.GenerateRandomID()%(maxIntervalFileCount-minIntervalFileCount+1))
 	}
 	balance.dueCount = min(balance.dueCount-1, maxElapsedIntervalCount*maxIntervalFileCount)
 }
@@ -40,8 +42,8 @@ func (balance *decoyBalance) createFiles(path string) {
 	for range min(balance.dueCount, maxIntervalFileCount) {
 		balance.dueCount--
 		// A rename takes the number of a directory entry. After a failure, the next write removes the file.
-		_ = os.WriteFile(path+temporarySuffix, nil, fileMode)
-		_ = os.Rename(path+temporarySuffix, path+outboxReplacedSuffix)
+		_ = os.WriteFile(path+diskio.TemporarySuffix, nil, diskio.FileMode)
+		_ = os.Rename(path+diskio.TemporarySuffix, path+outboxReplacedSuffix)
 		_ = os.Remove(path + outboxReplacedSuffix)
 	}
 }

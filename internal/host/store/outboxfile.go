@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const outboxName = "outbox"
@@ -25,7 +27,7 @@ type outboxState struct {
 }
 
 // ReadOutbox returns the stored snapshot, which is empty if none was ever
-// written. A file with more than one damaged page is an error that wraps ErrCorrupt. Call it before WriteOutbox.
+// written. A file with more than one damaged page is an error that wraps diskformat.ErrCorrupt. Call it before WriteOutbox.
 func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
@@ -34,7 +36,7 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 		return outbox.Snapshot{}, err
 	}
 	store.outbox.nonces = outboxNonces{Current: nonce, Previous: nonce}
-	store.outbox.generation.Store(generateRandomID() & generationMask)
+	store.outbox.generation.Store(diskformat.GenerateRandomID() & generationMask)
 	path := filepath.Join(store.directory, outboxName)
 	_, data, err := readOutboxFile(store.log.files, path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -44,8 +46,8 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 		return outbox.Snapshot{}, describeOutboxError(path, err)
 	}
 	snapshot, nonces, err := decodeOutbox(store.log.options.Network, data)
-	_, markerErr := getFileSize(store.log.files, path+outboxMarkerSuffix)
-	if store.outbox.hasMarker = markerErr == nil; store.outbox.hasMarker && errors.Is(err, ErrCorrupt) {
+	_, markerErr := diskio.GetFileSize(store.log.files, path+outboxMarkerSuffix)
+	if store.outbox.hasMarker = markerErr == nil; store.outbox.hasMarker && errors.Is(err, diskformat.ErrCorrupt) {
 		snapshot, err = recoverOutbox(store.log.options.Network, data)
 	}
 	if err != nil {
@@ -55,20 +57,20 @@ func (store *Store) ReadOutbox() (outbox.Snapshot, error) {
 	if isLatest && nonces.Current != 0 {
 		store.outbox.generation.Store(nonces.Current & generationMask)
 	}
-	snapshot.IsRestored = snapshot.IsRestored || !isLatest || readFileVersion(data) < 3 && isCopiedFile(path)
+	snapshot.IsRestored = snapshot.IsRestored || !isLatest || diskformat.ReadVersion(data) < 3 && isCopiedFile(path)
 	store.outbox.recordsSize = getRecordsSize(snapshot.Records)
 	return snapshot, nil
 }
 
 func describeOutboxError(path string, err error) error {
-	if errors.Is(err, ErrCorrupt) || isBadPage(err) {
+	if errors.Is(err, diskformat.ErrCorrupt) || diskio.IsBadPage(err) {
 		return fmt.Errorf("%s: %w; delete the file to start without this desk's channels and pending tips", path, err)
 	}
 	return fmt.Errorf("%s: %w", path, err)
 }
 
 // WriteOutbox durably replaces the stored snapshot. After an error the previous
-// snapshot is still the stored one, unless the error wraps ErrOutcomeUnknown.
+// snapshot is still the stored one, unless the error wraps diskio.ErrOutcomeUnknown.
 func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
@@ -94,10 +96,10 @@ func (store *Store) writeOutboxFile(snapshot *outbox.Snapshot, nonces outboxNonc
 	files, network, path := store.log.files, store.log.options.Network, filepath.Join(store.directory, outboxName)
 	document := encodeOutbox(network, snapshot, nonces)
 	err := replaceWithParity(inPlaceFileSystem{files}, path, document, computeOutboxParity(document), addsRecords)
-	if isDiskFull(err) && !addsRecords && !errors.Is(err, ErrOutcomeUnknown) && !hasReserve(files, path) {
+	if diskio.IsDiskFull(err) && !addsRecords && !errors.Is(err, diskio.ErrOutcomeUnknown) && !hasReserve(files, path) {
 		store.outbox.hasMarker = true
 		overwriteErr := overwriteOutbox(files, path, network, *snapshot, nonces)
-		if overwriteErr != nil && !errors.Is(overwriteErr, ErrOutcomeUnknown) {
+		if overwriteErr != nil && !errors.Is(overwriteErr, diskio.ErrOutcomeUnknown) {
 			if overwriteErr = eraseWithTombstones(files, path, network, snapshot); overwriteErr == nil {
 				return nil // The marker stays, because the checksum is now wrong.
 			}
@@ -109,7 +111,7 @@ func (store *Store) writeOutboxFile(snapshot *outbox.Snapshot, nonces outboxNonc
 		return err
 	}
 	if store.outbox.hasMarker {
-		store.outbox.hasMarker = removeIfExists(files, path+outboxMarkerSuffix) != nil
+		store.outbox.hasMarker = diskio.RemoveIfExists(files, path+outboxMarkerSuffix) != nil
 	}
 	return nil
 }

@@ -12,13 +12,15 @@ import (
 	"time"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 const testNonceFile = "/keys/node.key.nonce"
 
 var testOutboxFile = filepath.Join(testDirectory, outboxName)
 
-func openOutbox(t *testing.T, files *memoryFileSystem) (*Store, outbox.Snapshot) {
+func openOutbox(t *testing.T, files *disktest.FileSystem) (*Store, outbox.Snapshot) {
 	t.Helper()
 	store := openStore(t, testDirectory, Options{files: files, OutboxNonceFile: testNonceFile})
 	snapshot, err := store.ReadOutbox()
@@ -27,13 +29,13 @@ func openOutbox(t *testing.T, files *memoryFileSystem) (*Store, outbox.Snapshot)
 }
 
 func TestOlderOutboxIsReadAsRestoredUntilTheCoreReplacesIt(t *testing.T) {
-	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+	files, snapshot := disktest.NewFileSystem(), newSnapshot(1)
 	store, _ := openOutbox(t, files)
 	requireNoError(t, store.WriteOutbox(&snapshot))
-	backup := slices.Clone(files.cached[testOutboxFile].cached)
+	backup := slices.Clone(files.Cached[testOutboxFile].Cached)
 	requireNoError(t, store.WriteOutbox(&snapshot))
 	requireNoError(t, store.Close())
-	files.modifyFile(testOutboxFile, func([]byte) []byte { return backup })
+	files.ModifyFile(testOutboxFile, func([]byte) []byte { return backup })
 	for index, expected := range []bool{true, true, false} {
 		store, stored := openOutbox(t, files)
 		requireEqual(t, "IsRestored", stored.IsRestored, expected)
@@ -47,10 +49,10 @@ func TestOlderOutboxIsReadAsRestoredUntilTheCoreReplacesIt(t *testing.T) {
 func TestFaultsDoNotMakeAnOutboxLookRestored(t *testing.T) {
 	snapshot := newSnapshot(1)
 	for seed := range 40 * 20 {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store, _ := openOutbox(t, files)
 		successCount := seed % 40
-		files.setFault(func(operation, string) error {
+		files.SetFault(func(disktest.Operation, string) error {
 			if successCount--; successCount == -1 || successCount < -1-seed/40 {
 				return syscall.ENOSPC
 			}
@@ -60,7 +62,7 @@ func TestFaultsDoNotMakeAnOutboxLookRestored(t *testing.T) {
 			_ = store.WriteOutbox(&snapshot)
 		}
 		killStore(t, store, files)
-		files.losePower(uint64(seed))
+		files.LosePower(uint64(seed))
 		store, stored := openOutbox(t, files)
 		if stored.IsRestored {
 			t.Fatalf("seed %d: the outbox is read as restored", seed)
@@ -70,49 +72,40 @@ func TestFaultsDoNotMakeAnOutboxLookRestored(t *testing.T) {
 }
 
 func TestOutboxWorksIfNoNonceFileCanBeCreated(t *testing.T) {
-	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+	files, snapshot := disktest.NewFileSystem(), newSnapshot(1)
 	for range 2 {
 		store, stored := openOutbox(t, files)
 		requireEqual(t, "IsRestored", stored.IsRestored, false)
-		files.failPath(testNonceFile, operationOpen, syscall.EROFS)
+		files.FailPath(testNonceFile, disktest.OperationOpen, syscall.EROFS)
 		requireNoError(t, store.WriteOutbox(&snapshot))
 		requireNoError(t, store.Close())
-		files.setFault(nil)
+		files.SetFault(nil)
 	}
 }
 
-func (files *memoryFileSystem) failPath(failedPath string, failed operation, err error) {
-	files.setFault(func(called operation, path string) error {
-		if called == failed && path == failedPath {
-			return err
-		}
-		return nil
-	})
-}
-
 func TestNonceThatCannotBeReadOrSyncedIsAnError(t *testing.T) {
-	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+	files, snapshot := disktest.NewFileSystem(), newSnapshot(1)
 	store, _ := openOutbox(t, files)
 	requireNoError(t, store.WriteOutbox(&snapshot))
-	files.setFault(func(called operation, path string) error {
-		if called == operationSync && strings.HasPrefix(path, testNonceFile) {
+	files.SetFault(func(called disktest.Operation, path string) error {
+		if called == disktest.OperationSync && strings.HasPrefix(path, testNonceFile) {
 			return syscall.EIO
 		}
 		return nil
 	})
-	requireError(t, store.WriteOutbox(&snapshot), ErrOutcomeUnknown)
-	files.failPath(testNonceFile, operationOpen, syscall.EACCES)
+	requireError(t, store.WriteOutbox(&snapshot), diskio.ErrOutcomeUnknown)
+	files.FailPath(testNonceFile, disktest.OperationOpen, syscall.EACCES)
 	_, err := store.ReadOutbox()
 	requireError(t, err, syscall.EACCES)
 	requireNoError(t, store.Close())
 }
 
 func TestFullDiskAllowsAnErasureButNoNewRecord(t *testing.T) {
-	files, pending := newMemoryFileSystem(), newSnapshot(1)
+	files, pending := disktest.NewFileSystem(), newSnapshot(1)
 	store, _ := openOutbox(t, files)
 	requireNoError(t, store.WriteOutbox(&pending))
-	files.setFault(func(called operation, path string) error {
-		if called == operationWrite && len(files.cached[path].cached) == 0 {
+	files.SetFault(func(called disktest.Operation, path string) error {
+		if called == disktest.OperationWrite && len(files.Cached[path].Cached) == 0 {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -120,10 +113,10 @@ func TestFullDiskAllowsAnErasureButNoNewRecord(t *testing.T) {
 	requireError(t, store.WriteOutbox(&outbox.Snapshot{Records: slices.Repeat(pending.Records, 2)}), syscall.ENOSPC)
 	requireError(t, store.WriteOutbox(&outbox.Snapshot{Sealed: make([]outbox.SealedReceipt, 128)}), syscall.ENOSPC)
 	requireNoError(t, store.WriteOutbox(&outbox.Snapshot{}))
-	files.setFault(nil)
+	files.SetFault(nil)
 	requireNoError(t, store.Close())
-	for path, node := range files.durable {
-		if bytes.Contains(node.durable, pending.Records[0].Receipt.ID[:]) {
+	for path, node := range files.Durable {
+		if bytes.Contains(node.Durable, pending.Records[0].Receipt.ID[:]) {
 			t.Errorf("%s still has the erased record", path)
 		}
 	}
@@ -137,7 +130,7 @@ func TestOverwrittenNonceFileMarksAnOutboxWithoutANonceAsRestored(t *testing.T) 
 	store := openStore(t, directory, Options{})
 	requireNoError(t, store.WriteOutbox(&snapshot))
 	requireNoError(t, store.Close())
-	requireNoError(t, os.WriteFile(nonceFile, bytes.Repeat([]byte("restored\n"), 20), fileMode))
+	requireNoError(t, os.WriteFile(nonceFile, bytes.Repeat([]byte("restored\n"), 20), diskio.FileMode))
 	for _, expected := range []bool{true, false} {
 		store = openStore(t, directory, Options{OutboxNonceFile: nonceFile})
 		stored, err := store.ReadOutbox()
@@ -157,30 +150,30 @@ func TestCopyOfTheWholeDeskIsReadAsRestored(t *testing.T) {
 	}
 	original, renamed, copied := filepath.Join(t.TempDir(), "desk"), filepath.Join(t.TempDir(), "desk"), t.TempDir()
 	isRestored(original)
-	requireNoError(t, errors.Join(os.Rename(original, renamed), os.Chmod(filepath.Join(renamed, "nonce"), fileMode)))
+	requireNoError(t, errors.Join(os.Rename(original, renamed), os.Chmod(filepath.Join(renamed, "nonce"), diskio.FileMode)))
 	requireEqual(t, "IsRestored after a rename", isRestored(renamed), false)
 	time.Sleep(50 * time.Millisecond) // file times have a resolution of up to 16 ms
 	requireNoError(t, os.CopyFS(copied, os.DirFS(renamed)))
-	requireEqual(t, "IsRestored of a copy", isRestored(copied), readBirthTime(copied) != 0)
+	requireEqual(t, "IsRestored of a copy", isRestored(copied), diskio.ReadBirthTime(copied) != 0)
 }
 
 func TestNonceFileOfAnotherUserIsReplaced(t *testing.T) {
-	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+	files, snapshot := disktest.NewFileSystem(), newSnapshot(1)
 	store, _ := openOutbox(t, files)
 	requireNoError(t, errors.Join(store.WriteOutbox(&snapshot), store.Close()))
-	files.modifyFile(testNonceFile, func([]byte) []byte { return []byte("restored\n") })
-	foreign := files.cached[testNonceFile]
+	files.ModifyFile(testNonceFile, func([]byte) []byte { return []byte("restored\n") })
+	foreign := files.Cached[testNonceFile]
 	for _, expected := range []bool{true, false} {
 		store, stored := openOutbox(t, files)
 		requireEqual(t, "IsRestored", stored.IsRestored, expected)
-		files.setFault(func(called operation, path string) error {
-			if called == operationOpen && files.cached[path] == foreign {
+		files.SetFault(func(called disktest.Operation, path string) error {
+			if called == disktest.OperationOpen && files.Cached[path] == foreign {
 				return syscall.EACCES
 			}
 			return nil
 		})
 		requireNoError(t, errors.Join(store.WriteOutbox(&snapshot), store.Close()))
-		files.setFault(nil)
+		files.SetFault(nil)
 	}
 }
 
@@ -190,13 +183,13 @@ func TestOutboxWithoutANonceIsRestoredIfItWasCreatedAfterItsLastChange(t *testin
 	for _, isCopy := range []bool{false, true} {
 		directory := t.TempDir()
 		path := filepath.Join(directory, outboxName)
-		requireNoError(t, os.WriteFile(path, data, fileMode))
+		requireNoError(t, os.WriteFile(path, data, diskio.FileMode))
 		if isCopy {
 			requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
 		}
 		store := openStore(t, directory, Options{OutboxNonceFile: filepath.Join(t.TempDir(), "nonce")})
 		stored, err := store.ReadOutbox()
 		requireNoError(t, errors.Join(err, store.Close()))
-		requireEqual(t, "IsRestored", stored.IsRestored, isCopy && readBirthTime(path) > time.Now().Add(-30*time.Second).UnixNano())
+		requireEqual(t, "IsRestored", stored.IsRestored, isCopy && diskio.ReadBirthTime(path) > time.Now().Add(-30*time.Second).UnixNano())
 	}
 }

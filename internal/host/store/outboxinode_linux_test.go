@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/diskio"
 )
 
 // countCreatedFiles returns the files that an outbox creates in each of 200 intervals, of which the first has requestCount further writes.
@@ -32,7 +33,7 @@ func countCreatedFiles(t *testing.T, requestCount int) (counts []float64) {
 			}
 			size, err := unix.Read(events, buffer)
 			requireNoError(t, err)
-			counts = append(counts, float64(bytes.Count(buffer[:size], []byte(outboxName+temporarySuffix))/2))
+			counts = append(counts, float64(bytes.Count(buffer[:size], []byte(outboxName+diskio.TemporarySuffix))/2))
 		}
 	})
 	return counts

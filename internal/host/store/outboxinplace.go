@@ -12,6 +12,8 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/keys"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 // An outbox of the first two releases has no reserve, so on a full disk it is overwritten in place.
@@ -30,21 +32,21 @@ const (
 )
 
 // overwriteOutbox is WriteOutbox without a second file. After a crash within it, the outbox counts as restored.
-func overwriteOutbox(files fileSystem, path string, network keys.NetworkID, snapshot outbox.Snapshot, nonces outboxNonces) error {
+func overwriteOutbox(files diskio.FileSystem, path string, network keys.NetworkID, snapshot outbox.Snapshot, nonces outboxNonces) error {
 	stored, _, err := readOutboxFile(files, path)
 	if err != nil {
 		return err
 	}
-	opened, err := files.openFile(path, os.O_WRONLY, 0)
+	opened, err := files.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(opened)
+	defer diskio.CloseQuietly(opened)
 	head := stored
 	if earlierRescue := findRescueDocument(network, stored); earlierRescue != nil {
 		// An earlier call has stopped in step 2, and step 1 needs an intact head.
 		head = earlierRescue
-		if err := errors.Join(opened.syncData(), writeAndSync(opened, head, 0)); err != nil {
+		if err := errors.Join(opened.SyncData(), diskio.WriteAndSync(opened, head, 0)); err != nil {
 			return err
 		}
 	}
@@ -61,35 +63,35 @@ func overwriteOutbox(files fileSystem, path string, network keys.NetworkID, snap
 	if err := createEmptyFile(files, path+outboxMarkerSuffix); err != nil {
 		return err
 	}
-	if err := writeAndSync(opened, make([]byte, size-len(stored)), int64(len(stored))); err != nil {
-		return errors.Join(err, opened.Truncate(int64(len(stored))), opened.syncData())
+	if err := diskio.WriteAndSync(opened, make([]byte, size-len(stored)), int64(len(stored))); err != nil {
+		return errors.Join(err, opened.Truncate(int64(len(stored))), opened.SyncData())
 	}
 	if err := writeInSteps(opened, data, rescue, size); err != nil {
-		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		return fmt.Errorf("%w: %w", diskio.ErrOutcomeUnknown, err)
 	}
 	return nil
 }
 
 // writeInSteps replaces the content of opened, which has size bytes, by data.
-func writeInSteps(opened file, data, rescue []byte, size int) error {
+func writeInSteps(opened diskio.File, data, rescue []byte, size int) error {
 	padded, rescueOffset := slices.Concat(data, make([]byte, size-len(data))), size-len(rescue)
 	for _, step := range []struct {
 		content []byte
 		offset  int
 	}{{rescue, rescueOffset}, {padded[:rescueOffset], 0}, {padded[rescueOffset:], rescueOffset}} {
-		if err := writeAndSync(opened, step.content, int64(step.offset)); err != nil {
+		if err := diskio.WriteAndSync(opened, step.content, int64(step.offset)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(opened.Truncate(int64(len(data))), opened.syncData())
+	return errors.Join(opened.Truncate(int64(len(data))), opened.SyncData())
 }
 
-func createEmptyFile(files fileSystem, path string) error {
-	created, err := files.openFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
+func createEmptyFile(files diskio.FileSystem, path string) error {
+	created, err := files.OpenFile(path, os.O_WRONLY|os.O_CREATE, diskio.FileMode)
 	if err != nil {
 		return err
 	}
-	return errors.Join(created.Close(), files.syncDirectory(filepath.Dir(path)))
+	return errors.Join(created.Close(), files.SyncDirectory(filepath.Dir(path)))
 }
 
 // encodeWithPadding adds random sealed receipts up to size, so that the file keeps its blocks for the next overwrite.
@@ -110,12 +112,12 @@ func encodeRescueDocument(network keys.NetworkID, snapshot outbox.Snapshot) []by
 
 // findRescueDocument returns the intact rescue document at the end of data, or nil.
 func findRescueDocument(network keys.NetworkID, data []byte) []byte {
-	end := len(data) - listCountSize
+	end := len(data) - diskformat.ListCountSize
 	if end < 0 || uint64(byteOrder.Uint32(data[end:])) > uint64(end) {
 		return nil
 	}
 	document := data[end-int(byteOrder.Uint32(data[end:])) : end]
-	if _, err := decodeDocument(outboxMagic, network, document); err != nil {
+	if _, err := diskformat.DecodeDocument(outboxFormat, network, document); err != nil {
 		return nil
 	}
 	return document

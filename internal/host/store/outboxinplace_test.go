@@ -9,11 +9,13 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 // newUpgradedDisk returns files whose outbox has no reserve, and the snapshot that erases all that is named "secret".
 // The padding has room for a copy of at most 3 pending tips.
-func newUpgradedDisk(t *testing.T, pendingCount int) (*memoryFileSystem, outbox.Snapshot) {
+func newUpgradedDisk(t *testing.T, pendingCount int) (*disktest.FileSystem, outbox.Snapshot) {
 	pending, err := message.Sign(testNetwork, message.ChannelKey{1}, message.Reference{}, 1, bytes.Repeat([]byte("pending "), 512))
 	requireNoError(t, err)
 	snapshot := outbox.Snapshot{
@@ -28,20 +30,20 @@ func newUpgradedDisk(t *testing.T, pendingCount int) (*memoryFileSystem, outbox.
 	requireNoError(t, err)
 	snapshot.Records = append(snapshot.Records[:1], slices.Repeat(snapshot.Records[1:], pendingCount)...)
 	snapshot.Records = append(snapshot.Records, outbox.Record{Receipt: outbox.Receipt{ID: secret.ID(), State: outbox.StatePending}, Message: secret})
-	files := newMemoryFileSystem()
+	files := disktest.NewFileSystem()
 	store, _ := openOutbox(t, files)
 	requireNoError(t, store.Close())
-	requireNoError(t, replaceFile(files, testOutboxFile, encodeOutbox(testNetwork, &snapshot, outboxNonces{}), fileMode))
+	requireNoError(t, diskio.ReplaceFile(files, testOutboxFile, encodeOutbox(testNetwork, &snapshot, outboxNonces{}), diskio.FileMode))
 	return files, outbox.Snapshot{Channels: snapshot.Channels[1:], Records: snapshot.Records[1 : 1+pendingCount]}
 }
 
 // fillDisk lets no empty file get content, and fails every operation after the first successCount.
-func (files *memoryFileSystem) fillDisk(successCount int) {
-	files.setFault(func(called operation, path string) error {
+func fillDisk(files *disktest.FileSystem, successCount int) {
+	files.SetFault(func(called disktest.Operation, path string) error {
 		if successCount--; successCount < 0 {
-			return errHalted
+			return disktest.ErrHalted
 		}
-		if called == operationWrite && len(files.cached[path].cached) == 0 {
+		if called == disktest.OperationWrite && len(files.Cached[path].Cached) == 0 {
 			return syscall.EDQUOT // With ENOSPC, half of the data would be written.
 		}
 		return nil
@@ -52,13 +54,13 @@ func TestErasureAfterAnUpgradeWithManyPendingTips(t *testing.T) {
 	files, erased := newUpgradedDisk(t, 6)
 	store, _ := openOutbox(t, files)
 	for ; len(erased.Records) > 0; erased.Records = erased.Records[1:] {
-		files.fillDisk(1000)
+		fillDisk(files, 1000)
 		requireNoError(t, store.WriteOutbox(&erased))
 		killStore(t, store, files)
-		files.losePower(0)
+		files.LosePower(0)
 		var stored outbox.Snapshot
 		store, stored = openOutbox(t, files)
-		if strings.Contains(string(files.durable[testOutboxFile].durable), "secret") || len(stored.Records) < len(erased.Records) || len(stored.Channels) != 1 {
+		if strings.Contains(string(files.Durable[testOutboxFile].Durable), "secret") || len(stored.Records) < len(erased.Records) || len(stored.Channels) != 1 {
 			t.Fatalf("the outbox has an erased value, or only %d of %d pending tips", len(stored.Records), len(erased.Records))
 		}
 	}
@@ -67,16 +69,16 @@ func TestErasureAfterAnUpgradeWithManyPendingTips(t *testing.T) {
 
 func TestErasureAfterAnUpgradeNeedsNoFreeSpace(t *testing.T) {
 	files, erased := newUpgradedDisk(t, 1)
-	originalSize := len(files.cached[testOutboxFile].cached)
+	originalSize := len(files.Cached[testOutboxFile].Cached)
 	for range 3 {
 		store, stored := openOutbox(t, files)
 		requireEqual(t, "IsRestored", stored.IsRestored, false)
-		files.fillDisk(1000)
+		fillDisk(files, 1000)
 		requireNoError(t, store.WriteOutbox(&erased))
 		killStore(t, store, files)
-		files.losePower(0)
-		for path, node := range files.durable {
-			if strings.Contains(string(node.durable), "secret") || path == testOutboxFile && len(node.durable) > originalSize {
+		files.LosePower(0)
+		for path, node := range files.Durable {
+			if strings.Contains(string(node.Durable), "secret") || path == testOutboxFile && len(node.Durable) > originalSize {
 				t.Fatalf("%s has grown, or still has the erased name or ID", path)
 			}
 		}
@@ -93,13 +95,13 @@ func checkPowerFailuresLoseNoPendingTip(t *testing.T, pendingCount int) {
 	original, erased := newUpgradedDisk(t, pendingCount)
 	recoveryCount := 0
 	for seed := range maxOperationCount * 10 {
-		files := original.clone()
+		files := original.Clone()
 		store, _ := openOutbox(t, files)
 		for round := range 3 {
-			files.fillDisk(seed%maxOperationCount + round*(seed/maxOperationCount-5))
+			fillDisk(files, seed%maxOperationCount+round*(seed/maxOperationCount-5))
 			_ = store.WriteOutbox(&erased)
 			killStore(t, store, files)
-			files.losePower(uint64(seed + round))
+			files.LosePower(uint64(seed + round))
 			var stored outbox.Snapshot
 			if store, stored = openOutbox(t, files); stored.IsRestored {
 				recoveryCount++

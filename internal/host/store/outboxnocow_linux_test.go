@@ -10,12 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/diskio"
 )
 
 // mountBtrfs returns the root of a new file system of 160 MiB.
 func mountBtrfs(t *testing.T) string {
 	image, root := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	requireNoError(t, os.WriteFile(image, nil, fileMode))
+	requireNoError(t, os.WriteFile(image, nil, diskio.FileMode))
 	requireNoError(t, os.Truncate(image, 160<<20))
 	for _, command := range [][]string{{"mkfs.btrfs", image}, {"mount", "-o", "loop", image, root}} {
 		if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
@@ -32,13 +33,13 @@ func TestErasureSucceedsOnAFullBtrfs(t *testing.T) {
 	store := openStore(t, filepath.Dir(path), Options{})
 	defer func() { _ = store.Close() }() // The log cannot write either.
 	// An earlier release has left a reserve that is copied on write.
-	requireNoError(t, os.WriteFile(path+outboxReserveSuffix, make([]byte, outboxReserveMargin), fileMode))
+	requireNoError(t, os.WriteFile(path+outboxReserveSuffix, make([]byte, outboxReserveMargin), diskio.FileMode))
 	snapshot := outbox.Snapshot{Records: []outbox.Record{{Receipt: outbox.Receipt{State: outbox.StateAccepted}}}, Sealed: make([]outbox.SealedReceipt, 128)}
 	copy(snapshot.Records[0].Receipt.ID[:], marker)
 	requireNoError(t, store.WriteOutbox(&snapshot))
 	filler, err := os.Create(filepath.Join(root, "filler"))
 	requireNoError(t, err)
-	defer closeQuietly(filler)
+	defer diskio.CloseQuietly(filler)
 	for index := range 6 {
 		for _, size := range []int{1 << 20, 4 << 10, 4 << 10} {
 			for err = nil; err == nil; {

@@ -9,13 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 // Each write of the outbox puts a new random nonce into it, and then into Options.OutboxNonceFile.
 // An outbox without that file's nonce is not the one that was written last. The file also holds its
 // own birth time, which shows if it is itself a copy.
-
-const outboxNonceMagic = "TCnonce\n"
 
 // generationMask selects the bits of a nonce that all writes since the outbox was last lost or restored share.
 const generationMask = 1<<24 - 1
@@ -33,7 +34,7 @@ type storedNonce struct {
 	BirthTime int64
 }
 
-// invalidNonce stands for a copied or unreadable file, or one without outboxNonceMagic, which a user has overwritten to mark a restoration.
+// invalidNonce stands for a copied or unreadable file, or one without outboxNonceFormat, which a user has overwritten to mark a restoration.
 const invalidNonce = math.MaxUint64
 
 // readOutboxNonce returns 0 if the file is missing, incomplete, damaged or of another network.
@@ -42,19 +43,19 @@ func (store *Store) readOutboxNonce() (uint64, error) {
 	if options.OutboxNonceFile == "" {
 		return 0, nil
 	}
-	data, err := readFile(store.log.files, options.OutboxNonceFile)
-	if isBadPage(err) {
+	data, err := diskio.ReadFile(store.log.files, options.OutboxNonceFile)
+	if diskio.IsBadPage(err) {
 		return invalidNonce, nil
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("read %s; deleting it ends this desk's open channels, if it has any: %w", options.OutboxNonceFile, err)
 	}
-	input := &decoder{}
-	input.remaining, input.err = decodeDocument(outboxNonceMagic, options.Network, data)
-	if start := bytes.TrimRight(data[:min(len(data), len(outboxNonceMagic))], "\x00"); !bytes.HasPrefix([]byte(outboxNonceMagic), start) {
+	input := &diskformat.Decoder{}
+	input.Remaining, input.Err = diskformat.DecodeDocument(outboxNonceFormat, options.Network, data)
+	if start := bytes.TrimRight(data[:min(len(data), diskformat.MagicSize)], "\x00"); !bytes.HasPrefix([]byte(outboxNonceFormat.Magic), start) {
 		return invalidNonce, nil
 	}
-	stored, birthTime := decodeValue[storedNonce](input), readBirthTime(options.OutboxNonceFile)
+	stored, birthTime := diskformat.DecodeValue[storedNonce](input), diskio.ReadBirthTime(options.OutboxNonceFile)
 	if stored.BirthTime != birthTime && stored.BirthTime != 0 && birthTime != 0 {
 		return invalidNonce, nil
 	}
@@ -67,7 +68,7 @@ const fileTimeResolution = 2 * time.Second
 // isCopiedFile reports whether the file at path was created after its last change, as by a copy that keeps that time.
 func isCopiedFile(path string) bool {
 	info, err := os.Stat(path)
-	return err == nil && readBirthTime(path) > info.ModTime().Add(fileTimeResolution).UnixNano()
+	return err == nil && diskio.ReadBirthTime(path) > info.ModTime().Add(fileTimeResolution).UnixNano()
 }
 
 // renewOutboxNonce calls writeOutbox, and then stores its nonce. If no nonce file exists and none
@@ -77,15 +78,15 @@ func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error
 	if options.OutboxNonceFile == "" {
 		return writeOutbox(*nonces)
 	}
-	opened, err := options.files.openFile(options.OutboxNonceFile, os.O_WRONLY|os.O_CREATE, fileMode)
+	opened, err := options.files.OpenFile(options.OutboxNonceFile, os.O_WRONLY|os.O_CREATE, diskio.FileMode)
 	if errors.Is(err, fs.ErrPermission) && nonces.Previous == invalidNonce {
 		// Another user has marked a restoration. With these nonces, the outbox stays marked without that file.
-		if err := writeOutbox(*nonces); err != nil || options.files.remove(options.OutboxNonceFile) != nil {
+		if err := writeOutbox(*nonces); err != nil || options.files.Remove(options.OutboxNonceFile) != nil {
 			return err
 		}
 		nonces.Current, nonces.Previous = 0, 0
 		if err := store.renewOutboxNonce(writeOutbox); err != nil {
-			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+			return fmt.Errorf("%w: %w", diskio.ErrOutcomeUnknown, err)
 		}
 		return nil
 	}
@@ -96,52 +97,52 @@ func (store *Store) renewOutboxNonce(writeOutbox func(outboxNonces) error) error
 		return err
 	}
 	if nonces.Current == nonces.Previous { // otherwise a failed write may have left either in the file
-		nonces.Current = generateRandomID()&^generationMask | store.OutboxGeneration()
+		nonces.Current = diskformat.GenerateRandomID()&^generationMask | store.OutboxGeneration()
 	}
 	if err := writeOutbox(*nonces); err != nil {
-		closeQuietly(opened)
+		diskio.CloseQuietly(opened)
 		return err
 	}
 	err = writeOutboxNonce(options, opened, *nonces)
-	if closeQuietly(opened); isEIO(err) {
+	if diskio.CloseQuietly(opened); diskio.IsEIO(err) {
 		err = replaceOutboxNonce(options, nonces.Current)
 	}
 	switch {
 	case err == nil:
 		nonces.Previous = nonces.Current
 	case nonces.Previous != 0:
-		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		return fmt.Errorf("%w: %w", diskio.ErrOutcomeUnknown, err)
 	}
 	return nil
 }
 
 // writeOutboxNonce overwrites the file in place, which needs no free space. It fits in one sector.
-func writeOutboxNonce(options *Options, opened file, nonces outboxNonces) error {
+func writeOutboxNonce(options *Options, opened diskio.File, nonces outboxNonces) error {
 	encoded := encodeOutboxNonce(options, nonces.Current, options.OutboxNonceFile)
 	if nonces.Previous != 0 && nonces.Previous != invalidNonce {
-		return writeAndSync(opened, encoded, 0)
+		return diskio.WriteAndSync(opened, encoded, 0)
 	}
-	return errors.Join(opened.Truncate(int64(len(encoded))), writeAndSync(opened, encoded, 0),
-		options.files.syncDirectory(filepath.Dir(options.OutboxNonceFile)))
+	return errors.Join(opened.Truncate(int64(len(encoded))), diskio.WriteAndSync(opened, encoded, 0),
+		options.files.SyncDirectory(filepath.Dir(options.OutboxNonceFile)))
 }
 
 // replaceOutboxNonce moves the nonce to a new file. The kernel reads a block before it overwrites a part, so a bad sector fails every write in place.
 func replaceOutboxNonce(options *Options, nonce uint64) error {
-	files, temporaryPath := options.files, options.OutboxNonceFile+temporarySuffix
-	if err := removeIfExists(files, temporaryPath); err != nil {
+	files, temporaryPath := options.files, options.OutboxNonceFile+diskio.TemporarySuffix
+	if err := diskio.RemoveIfExists(files, temporaryPath); err != nil {
 		return err
 	}
-	created, err := files.openFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	created, err := files.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, diskio.FileMode)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeAndSync(created, encodeOutboxNonce(options, nonce, temporaryPath), 0), created.Close()); err != nil {
-		return errors.Join(err, files.remove(temporaryPath))
+	if err := errors.Join(diskio.WriteAndSync(created, encodeOutboxNonce(options, nonce, temporaryPath), 0), created.Close()); err != nil {
+		return errors.Join(err, files.Remove(temporaryPath))
 	}
-	return errors.Join(files.rename(temporaryPath, options.OutboxNonceFile), files.syncDirectory(filepath.Dir(temporaryPath)))
+	return errors.Join(files.Rename(temporaryPath, options.OutboxNonceFile), files.SyncDirectory(filepath.Dir(temporaryPath)))
 }
 
 // encodeOutboxNonce returns the content for the file at path.
 func encodeOutboxNonce(options *Options, nonce uint64, path string) []byte {
-	return encodeDocument(outboxNonceMagic, options.Network, appendValue(nil, storedNonce{nonce, readBirthTime(path)}))
+	return diskformat.EncodeDocument(outboxNonceFormat, options.Network, diskformat.AppendValue(nil, storedNonce{nonce, diskio.ReadBirthTime(path)}))
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"treecast/internal/format/keys"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 // The outbox has the only copy of its pending tips. So parity follows its document, with which the XOR
@@ -30,7 +32,7 @@ func sumPages(data []byte) []byte {
 // findOutboxDocument returns the intact document with which the file's content data begins, or nil.
 func findOutboxDocument(data []byte) []byte {
 	for _, document := range [][]byte{data[:max(len(data)-outboxPageSize, 0)], data} {
-		if _, isValid := verifyChecksum(document, 0); isValid && len(document) > fileHeaderSize+len(keys.NetworkID{}) {
+		if _, isValid := diskformat.VerifyChecksum(document, 0); isValid && len(document) > diskformat.HeaderSize+len(keys.NetworkID{}) {
 			return document
 		}
 	}
@@ -38,15 +40,15 @@ func findOutboxDocument(data []byte) []byte {
 }
 
 // readOutboxFile returns the file's content with a damaged or unreadable page restored, and its document. That is the whole content if it is not intact.
-func readOutboxFile(files fileSystem, path string) (data, document []byte, err error) {
-	if data, err = readFile(files, path); err != nil && !isBadPage(err) {
+func readOutboxFile(files diskio.FileSystem, path string) (data, document []byte, err error) {
+	if data, err = diskio.ReadFile(files, path); err != nil && !diskio.IsBadPage(err) {
 		return nil, nil, err
 	}
 	if document = findOutboxDocument(data); document != nil {
 		return data, document, nil
 	}
 	// With the marker, the parity may be that of an earlier content, and would undo an erasure.
-	if _, markerErr := getFileSize(files, path+outboxMarkerSuffix); markerErr == nil {
+	if _, markerErr := diskio.GetFileSize(files, path+outboxMarkerSuffix); markerErr == nil {
 		return data, data, err
 	}
 	difference := sumPages(data)

@@ -9,10 +9,12 @@ import (
 	"testing/synctest"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 // reopenWithUnreadablePage returns the outbox that a start reads while the page of path at offset fails.
-func reopenWithUnreadablePage(t *testing.T, files *memoryFileSystem, path string, offset int64) outbox.Snapshot {
+func reopenWithUnreadablePage(t *testing.T, files *disktest.FileSystem, path string, offset int64) outbox.Snapshot {
 	t.Helper()
 	store := openStore(t, testDirectory, Options{OutboxNonceFile: testNonceFile, files: &hookedFileSystem{files, func(readPath string, readOffset int64) error {
 		if readPath == path && readOffset == offset {
@@ -20,14 +22,14 @@ func reopenWithUnreadablePage(t *testing.T, files *memoryFileSystem, path string
 		}
 		return nil
 	}}})
-	defer closeQuietly(store)
+	defer diskio.CloseQuietly(store)
 	stored, err := store.ReadOutbox()
 	requireNoError(t, err)
 	return stored
 }
 
-func storeLargeOutbox(t *testing.T) (*memoryFileSystem, outbox.Snapshot) {
-	files, snapshot := newMemoryFileSystem(), newSnapshot(1)
+func storeLargeOutbox(t *testing.T) (*disktest.FileSystem, outbox.Snapshot) {
+	files, snapshot := disktest.NewFileSystem(), newSnapshot(1)
 	snapshot.Sealed = make([]outbox.SealedReceipt, 128)
 	for index := range snapshot.Sealed {
 		snapshot.Sealed[index].Ciphertext[index%88] = byte(index + 1)
@@ -41,9 +43,9 @@ func storeLargeOutbox(t *testing.T) (*memoryFileSystem, outbox.Snapshot) {
 func TestOutboxSurvivesTheLossOfAnyPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intact, expected := storeLargeOutbox(t)
-		for offset := 0; offset < len(intact.cached[testOutboxFile].cached); offset += outboxPageSize {
-			files := intact.clone()
-			files.modifyFile(testOutboxFile, func(data []byte) []byte {
+		for offset := 0; offset < len(intact.Cached[testOutboxFile].Cached); offset += outboxPageSize {
+			files := intact.Clone()
+			files.ModifyFile(testOutboxFile, func(data []byte) []byte {
 				data = bytes.Clone(data)
 				_, _ = rand.Read(data[offset:min(offset+outboxPageSize, len(data))])
 				return data
@@ -65,16 +67,16 @@ func TestUnreadableNonceFileMarksTheOutboxAsRestored(t *testing.T) {
 func TestNonceFileWhoseBlockCannotBeOverwrittenIsReplaced(t *testing.T) {
 	files, snapshot := storeLargeOutbox(t)
 	store, _ := openOutbox(t, files)
-	damaged := files.cached[testNonceFile]
-	files.setFault(func(called operation, path string) error {
-		if called == operationWrite && files.cached[path] == damaged {
+	damaged := files.Cached[testNonceFile]
+	files.SetFault(func(called disktest.Operation, path string) error {
+		if called == disktest.OperationWrite && files.Cached[path] == damaged {
 			return syscall.EIO
 		}
 		return nil
 	})
 	requireNoError(t, store.WriteOutbox(&snapshot))
 	killStore(t, store, files)
-	files.losePower(0)
+	files.LosePower(0)
 	store, stored := openOutbox(t, files)
 	requireEqual(t, "IsRestored", stored.IsRestored, false)
 	requireNoError(t, store.Close())

@@ -7,28 +7,30 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"treecast/internal/host/diskio"
 )
 
 // alwaysFullFileSystem lets no file grow, as if another program took every freed block.
-type alwaysFullFileSystem struct{ osFileSystem }
+type alwaysFullFileSystem struct{ diskio.OS }
 
-type fixedSizeFile struct{ file }
+type fixedSizeFile struct{ diskio.File }
 
-func (files alwaysFullFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
-	opened, err := files.osFileSystem.openFile(path, flag, mode)
+func (files alwaysFullFileSystem) OpenFile(path string, flag int, mode fs.FileMode) (diskio.File, error) {
+	opened, err := files.OS.OpenFile(path, flag, mode)
 	return fixedSizeFile{opened}, err
 }
 
 func (opened fixedSizeFile) WriteAt(data []byte, offset int64) (int, error) {
-	if size, _ := opened.getSize(); offset+int64(len(data)) > size {
+	if size, _ := opened.GetSize(); offset+int64(len(data)) > size {
 		return 0, syscall.ENOSPC
 	}
-	return opened.file.WriteAt(data, offset)
+	return opened.File.WriteAt(data, offset)
 }
 
 func TestErasuresNeedNoFreedBlock(t *testing.T) {
 	path := filepath.Join(t.TempDir(), outboxName)
-	requireNoError(t, replaceWithReserve(osFileSystem{}, path, []byte("secret, pending"), true))
+	requireNoError(t, replaceWithReserve(diskio.OS{}, path, []byte("secret, pending"), true))
 	for _, content := range []string{"secret, final", "erased", "erased"} {
 		requireNoError(t, replaceWithReserve(alwaysFullFileSystem{}, path, []byte(content), false))
 	}
@@ -46,8 +48,8 @@ func TestErasuresNeedNoFreedBlock(t *testing.T) {
 func TestCrashDuringAnExchangeKeepsTheReserve(t *testing.T) {
 	for _, leftoverSuffix := range []string{".tmp", outboxReplacedSuffix} {
 		path := filepath.Join(t.TempDir(), outboxName)
-		requireNoError(t, os.WriteFile(path, []byte("secret"), fileMode))
-		requireNoError(t, os.WriteFile(path+leftoverSuffix, []byte("secret"), fileMode))
+		requireNoError(t, os.WriteFile(path, []byte("secret"), diskio.FileMode))
+		requireNoError(t, os.WriteFile(path+leftoverSuffix, []byte("secret"), diskio.FileMode))
 		if leftoverSuffix != outboxReplacedSuffix {
 			requireNoError(t, os.Link(path, path+outboxReplacedSuffix))
 		}
@@ -67,26 +69,26 @@ type failingSyncFileSystem struct {
 }
 
 type failingSyncFile struct {
-	file
+	diskio.File
 	failedIndex *int
 }
 
-func (files failingSyncFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
-	opened, err := files.alwaysFullFileSystem.openFile(path, flag, mode)
+func (files failingSyncFileSystem) OpenFile(path string, flag int, mode fs.FileMode) (diskio.File, error) {
+	opened, err := files.alwaysFullFileSystem.OpenFile(path, flag, mode)
 	return failingSyncFile{opened, files.failedIndex}, err
 }
 
-func (opened failingSyncFile) syncData() error {
+func (opened failingSyncFile) SyncData() error {
 	if *opened.failedIndex--; *opened.failedIndex == -1 {
 		return syscall.EIO
 	}
-	return opened.file.syncData()
+	return opened.File.SyncData()
 }
 
 func TestOneFailedSyncOfAnExchangeKeepsTheReserve(t *testing.T) {
 	for failedIndex := range 2 {
 		path := filepath.Join(t.TempDir(), outboxName)
-		requireNoError(t, replaceWithReserve(osFileSystem{}, path, []byte("secret, pending"), true))
+		requireNoError(t, replaceWithReserve(diskio.OS{}, path, []byte("secret, pending"), true))
 		_ = replaceWithReserve(failingSyncFileSystem{failedIndex: &failedIndex}, path, []byte("secret, final"), false)
 		requireNoError(t, replaceWithReserve(alwaysFullFileSystem{}, path, []byte("erased"), false))
 	}

@@ -10,6 +10,8 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/keys"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 // If not even the rescue document fits, no entry of the head moves. An erased one first gets a tombstone, which
@@ -35,14 +37,14 @@ type headEntry struct {
 
 // listHeadEntries also returns the offset of the head's end. It verifies no checksum.
 func listHeadEntries(network keys.NetworkID, data []byte) (entries []headEntry, end int, err error) {
-	bodyOffset := fileHeaderSize + len(network)
-	if len(data) < bodyOffset || keys.NetworkID(data[fileHeaderSize:]) != network {
-		return nil, 0, fmt.Errorf("%w: invalid header", ErrCorrupt)
+	bodyOffset := diskformat.HeaderSize + len(network)
+	if len(data) < bodyOffset || keys.NetworkID(data[diskformat.HeaderSize:]) != network {
+		return nil, 0, fmt.Errorf("%w: invalid header", diskformat.ErrCorrupt)
 	}
-	input, version := &decoder{remaining: data[bodyOffset:]}, readFileVersion(data)
-	getOffset := func() int { return len(data) - len(input.remaining) }
+	input, version := &diskformat.Decoder{Remaining: data[bodyOffset:]}, diskformat.ReadVersion(data)
+	getOffset := func() int { return len(data) - len(input.Remaining) }
 	decodeEntries := func(fixedSize, tombstoneOffset int, decode func(entry *headEntry, isErased bool)) {
-		for count := decodeValue[uint32](input); count > 0 && input.err == nil; count-- {
+		for count := diskformat.DecodeValue[uint32](input); count > 0 && input.Err == nil; count-- {
 			entry := headEntry{start: getOffset(), tombstoneOffset: getOffset() + tombstoneOffset, countOffset: getOffset() + fixedSize}
 			decode(&entry, entry.tombstoneOffset < len(data) && data[entry.tombstoneOffset] == tombstone)
 			entry.end = getOffset()
@@ -56,9 +58,9 @@ func listHeadEntries(network keys.NetworkID, data []byte) (entries []headEntry, 
 	})
 	decodeEntries(binary.Size(storedRecord{}), recordTombstoneOffset, func(entry *headEntry, isErased bool) {
 		afterMessage := *input
-		decodeValue[storedRecord](&afterMessage)
-		if decodeList[byte](&afterMessage); version >= 5 {
-			entry.tailOffset = len(data) - len(afterMessage.remaining)
+		diskformat.DecodeValue[storedRecord](&afterMessage)
+		if diskformat.DecodeList[byte](&afterMessage); version >= 5 {
+			entry.tailOffset = len(data) - len(afterMessage.Remaining)
 		}
 		if isErased {
 			*input = afterMessage
@@ -67,8 +69,8 @@ func listHeadEntries(network keys.NetworkID, data []byte) (entries []headEntry, 
 			entry.record = new(decodeOutboxRecord(network, input, version))
 		}
 	})
-	if input.err != nil {
-		return nil, 0, fmt.Errorf("%w: %w", ErrCorrupt, input.err)
+	if input.Err != nil {
+		return nil, 0, fmt.Errorf("%w: %w", diskformat.ErrCorrupt, input.Err)
 	}
 	return entries, getOffset(), nil
 }
@@ -86,7 +88,7 @@ func (entry headEntry) hasRecord(record outbox.Record) bool {
 
 // eraseWithTombstones erases the entries that snapshot lacks, and stores no other change. The
 // rest is thus an earlier state, so the outbox counts as restored until it is written as a whole.
-func eraseWithTombstones(files fileSystem, path string, network keys.NetworkID, snapshot *outbox.Snapshot) error {
+func eraseWithTombstones(files diskio.FileSystem, path string, network keys.NetworkID, snapshot *outbox.Snapshot) error {
 	stored, document, err := readOutboxFile(files, path)
 	if err != nil {
 		return err
@@ -103,24 +105,24 @@ func eraseWithTombstones(files fileSystem, path string, network keys.NetworkID, 
 	marked, zeroed := slices.Clone(stored), slices.Clone(stored)
 	for _, entry := range slices.DeleteFunc(entries, func(entry headEntry) bool { return entry.isKeptBy(snapshot) }) {
 		clear(zeroed[entry.start:entry.countOffset])
-		clear(zeroed[entry.countOffset+listCountSize : entry.end])
+		clear(zeroed[entry.countOffset+diskformat.ListCountSize : entry.end])
 		marked[entry.tombstoneOffset], zeroed[entry.tombstoneOffset], zeroed[entry.tailOffset] = tombstone, tombstone, stored[entry.tailOffset]
 	}
-	if _, err := decodeDocument(outboxMagic, network, document); err == nil && bytes.Equal(zeroed, stored) {
+	if _, err := diskformat.DecodeDocument(outboxFormat, network, document); err == nil && bytes.Equal(zeroed, stored) {
 		return errors.New("the change erases no entry")
 	}
 	clear(zeroed[headSize:])
-	opened, err := files.openFile(path, os.O_WRONLY, 0)
+	opened, err := files.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(opened)
+	defer diskio.CloseQuietly(opened)
 	if err := createEmptyFile(files, path+outboxMarkerSuffix); err != nil {
 		return err
 	}
 	for _, content := range [][]byte{marked, zeroed} {
-		if err := writeAndSync(opened, content, 0); err != nil {
-			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		if err := diskio.WriteAndSync(opened, content, 0); err != nil {
+			return fmt.Errorf("%w: %w", diskio.ErrOutcomeUnknown, err)
 		}
 	}
 	return nil

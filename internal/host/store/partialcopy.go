@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/host/diskio"
 )
 
 // A copy of a running node's directory can lack files that its manifest lists. A message of which it has no key, and that
@@ -53,8 +54,8 @@ func (log *diskLog) listEpochsOfLostKeys() (epochs []epoch) {
 }
 
 func (log *diskLog) isSegmentShort(listed segment) bool {
-	size, err := getFileSize(log.files, log.getPath(listed.getName(segmentSuffix)))
-	return size < listed.Size && (err == nil || isDamage(err))
+	size, err := diskio.GetFileSize(log.files, log.getPath(listed.getName(segmentSuffix)))
+	return size < listed.Size && (err == nil || diskio.IsDamage(err))
 }
 
 // replaceEpochsFrom gives the positions from added.First on to added, unless epochs already has it or has dropped it.

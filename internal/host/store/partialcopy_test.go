@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/host/diskio"
 )
 
 func TestCopyWithALaterManifestRejectsCursorsIntoItsMissingRecords(t *testing.T) {
@@ -23,8 +24,8 @@ func (disk *faultyDisk) commitMessages() (endCursor string) {
 
 func checkCursorsOfPartialCopy(t *testing.T, disk *faultyDisk) {
 	copiedCursor, copies := disk.commitMessages(), map[string][]byte{}
-	for _, path := range append(disk.files.findPaths(segmentSuffix), disk.files.findPaths(indexSuffix)...) {
-		data, err := readFile(disk.files, path)
+	for _, path := range append(disk.files.FindPaths(segmentSuffix), disk.files.FindPaths(indexSuffix)...) {
+		data, err := diskio.ReadFile(disk.files, path)
 		requireNoError(t, err)
 		copies[path] = data
 	}
@@ -32,14 +33,14 @@ func checkCursorsOfPartialCopy(t *testing.T, disk *faultyDisk) {
 	disk.commitMessages() // these follow the key file
 	requireNoError(t, disk.Close())
 	for path, data := range copies {
-		disk.files.modifyFile(path, func([]byte) []byte { return data })
+		disk.files.ModifyFile(path, func([]byte) []byte { return data })
 	}
 	disk.requireSplitWithoutKeyFiles(copiedCursor, lostCursor)
 }
 
 func (disk *faultyDisk) openWithoutKeyFiles() {
-	for _, path := range disk.files.findPaths(keyFileSuffix) {
-		requireNoError(disk.t, disk.files.remove(path))
+	for _, path := range disk.files.FindPaths(keyFileSuffix) {
+		requireNoError(disk.t, disk.files.Remove(path))
 	}
 	disk.Store = openStore(disk.t, testDirectory, disk.options)
 }

@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
 )
 
 // maxPinCount bounds the file, and the response that lists it, to under 12 MiB.
@@ -20,19 +21,19 @@ var ErrTooManyPins = fmt.Errorf("%d tips are pinned, which is the limit; unpin o
 
 func newPinFile(directory string, options Options) *listFile[Entry] {
 	return &listFile[Entry]{
-		path: filepath.Join(directory, "pins"), magic: "TCpinsf\n", files: options.files, network: options.Network,
+		path: filepath.Join(directory, "pins"), format: pinsFormat, files: options.files, network: options.Network,
 		appendItem: func(output []byte, pin Entry) []byte {
-			return appendList(appendValue(appendList(output, []byte(pin.Cursor)), pin.AppendTime), pin.Message.Bytes())
+			return diskformat.AppendList(diskformat.AppendValue(diskformat.AppendList(output, []byte(pin.Cursor)), pin.AppendTime), pin.Message.Bytes())
 		},
-		decodeItem: func(input *decoder, network keys.NetworkID) Entry { return decodePin(input, network, nil) },
+		decodeItem: func(input *diskformat.Decoder, network keys.NetworkID) Entry { return decodePin(input, network, nil) },
 	}
 }
 
 // decodePin omits a Message that does not contain substring, and so its hashing.
-func decodePin(input *decoder, network keys.NetworkID, substring []byte) Entry {
-	pin := Entry{Cursor: string(decodeList[byte](input)), AppendTime: decodeValue[clock.Network](input)}
-	if encoded := decodeList[byte](input); input.err == nil && bytes.Contains(encoded, substring) {
-		pin.Message, input.err = message.ParseTrusted(network, encoded)
+func decodePin(input *diskformat.Decoder, network keys.NetworkID, substring []byte) Entry {
+	pin := Entry{Cursor: string(diskformat.DecodeList[byte](input)), AppendTime: diskformat.DecodeValue[clock.Network](input)}
+	if encoded := diskformat.DecodeList[byte](input); input.Err == nil && bytes.Contains(encoded, substring) {
+		pin.Message, input.Err = message.ParseTrusted(network, encoded)
 	}
 	return pin
 }

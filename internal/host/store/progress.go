@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/host/diskio"
 )
 
 // progressInterval is the least time between two saves of a Progress that nothing awaits. It leaves
@@ -78,7 +79,7 @@ func (log *diskLog) saveRosterSerial() error {
 // makes early keys of the synced entries after the storable one, exactly as a restarted inbox does.
 func (log *diskLog) extendProgress() error {
 	log.mutex.Lock()
-	previous, end, isBlocked := log.progress.getStorable(), log.root.getSyncedEnd(), isDiskFull(log.commitErr) && len(log.progress.unsynced) > 0
+	previous, end, isBlocked := log.progress.getStorable(), log.root.getSyncedEnd(), diskio.IsDiskFull(log.commitErr) && len(log.progress.unsynced) > 0
 	log.mutex.Unlock()
 	if !isBlocked || end == previous.LogEnd || len(previous.EarlyKeys)+int(end-previous.LogEnd) > inbox.MaxEarlyKeyCount {
 		return nil

@@ -16,46 +16,48 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 // quotaFileSystem writes as much as fits into capacity bytes.
 type quotaFileSystem struct {
-	*memoryFileSystem
+	*disktest.FileSystem
 	capacity int64
 }
 
 type quotaFile struct {
-	file
+	diskio.File
 	files quotaFileSystem
 }
 
-func (files quotaFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
-	opened, err := files.memoryFileSystem.openFile(path, flag, mode)
+func (files quotaFileSystem) OpenFile(path string, flag int, mode fs.FileMode) (diskio.File, error) {
+	opened, err := files.FileSystem.OpenFile(path, flag, mode)
 	return quotaFile{opened, files}, err
 }
 
 func (files quotaFileSystem) getFreeSize() int64 {
-	files.mutex.Lock()
-	defer files.mutex.Unlock()
+	files.Mutex.Lock()
+	defer files.Mutex.Unlock()
 	size := files.capacity
-	for _, node := range files.cached {
-		size -= int64(len(node.cached))
+	for _, node := range files.Cached {
+		size -= int64(len(node.Cached))
 	}
 	return size
 }
 
 func (opened quotaFile) WriteAt(data []byte, offset int64) (int, error) {
-	size, _ := opened.getSize() // no fault is set
+	size, _ := opened.GetSize() // no fault is set
 	if limit := max(size+opened.files.getFreeSize()-offset, 0); int64(len(data)) > limit {
-		count, _ := opened.file.WriteAt(data[:limit], min(offset, size))
+		count, _ := opened.File.WriteAt(data[:limit], min(offset, size))
 		return count, syscall.ENOSPC
 	}
-	return opened.file.WriteAt(data, offset)
+	return opened.File.WriteAt(data, offset)
 }
 
 func TestBacklogThatExceedsTheDiskIsCommittedInParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: quotaFileSystem{newMemoryFileSystem(), 1 << 20}})
+		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: quotaFileSystem{disktest.NewFileSystem(), 1 << 20}})
 		messages := appendMessages(store.Log(), 1, 4096)
 		advanceTime(time.Second)
 		messages = append(messages, appendMessages(store.Log(), 600, 4096)...)
@@ -77,11 +79,11 @@ func TestBacklogThatExceedsTheDiskIsCommittedInParts(t *testing.T) {
 
 func TestBacklogOfAFullDiskIsRetainedFromItsCommitOn(t *testing.T) {
 	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
-		disk.files.setFault(func(operation, string) error { return syscall.ENOSPC })
+		disk.files.SetFault(func(disktest.Operation, string) error { return syscall.ENOSPC })
 		appendMessages(disk.Log(), 3, 10)
 		advanceTime(time.Minute)
 		allowRetention(disk.Log(), clock.Network(2*time.Hour))
-		disk.files.setFault(nil)
+		disk.files.SetFault(nil)
 		advanceTime(time.Minute)
 		requireEqual(t, "Start after the commit", disk.Log().Start(), 0)
 		allowRetention(disk.Log(), clock.Network(3*time.Hour))
@@ -94,7 +96,7 @@ func TestBacklogOfAHangingDiskIsRetainedFromItsCommitOn(t *testing.T) {
 	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
 		resumed := make(chan struct{})
 		advanceTime(time.Minute)
-		disk.files.setFault(func(_ operation, path string) error {
+		disk.files.SetFault(func(_ disktest.Operation, path string) error {
 			if filepath.Ext(path) == segmentSuffix {
 				<-resumed
 			}
@@ -119,7 +121,7 @@ func newAmendment(t *testing.T, serial int) *message.Message {
 func TestBacklogOfAmendmentsThatExceedsTheDiskLeavesRoomForTheArchive(t *testing.T) {
 	for _, capacity := range []int64{5 << 19, 3 << 20, 7 << 19} {
 		synctest.Test(t, func(t *testing.T) {
-			store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: quotaFileSystem{newMemoryFileSystem(), capacity}})
+			store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: quotaFileSystem{disktest.NewFileSystem(), capacity}})
 			defer func() { _ = store.Close() }()
 			const amendmentCount = 280
 			var amendments []Entry
@@ -148,7 +150,7 @@ func TestBacklogOfAmendmentsThatExceedsTheDiskLeavesRoomForTheArchive(t *testing
 // An earlier release's reserve has no room for the archive.
 func TestRetentionWithAShortReserveArchivesOneSegmentAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := quotaFileSystem{newMemoryFileSystem(), 8 << 20}
+		files := quotaFileSystem{disktest.NewFileSystem(), 8 << 20}
 		options := Options{RetentionAge: time.Hour, files: files}
 		store := openStore(t, testDirectory, options)
 		amendments := map[inbox.Position]Entry{}
@@ -162,8 +164,8 @@ func TestRetentionWithAShortReserveArchivesOneSegmentAtATime(t *testing.T) {
 			advanceTime(5 * time.Minute)
 		}
 		requireNoError(t, store.Close())
-		files.modifyFile(store.log.getPath(reserveName), func(data []byte) []byte { return data[:2*reserveStepSize] })
-		requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
+		files.ModifyFile(store.log.getPath(reserveName), func(data []byte) []byte { return data[:2*reserveStepSize] })
+		requireNoError(t, diskio.ReplaceFile(files, "other program", make([]byte, files.getFreeSize()), diskio.FileMode))
 		store = openStore(t, testDirectory, options)
 		defer func() { _ = store.Close() }()
 		store.SetArchiver(func(_ context.Context, first, end inbox.Position) ([]inbox.Position, error) {
@@ -199,20 +201,20 @@ func openArchivingStore(t *testing.T, files quotaFileSystem, amendmentCount int)
 		store.WriteChunk(0, amendments)
 		return nil, nil
 	})
-	requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
+	requireNoError(t, diskio.ReplaceFile(files, "other program", make([]byte, files.getFreeSize()), diskio.FileMode))
 	return store
 }
 
 func TestRetentionFreesAFullDiskOnlyAfterItHasArchivedTheAmendments(t *testing.T) {
 	for _, amendmentCount := range []int{64, 1000} { // A full chunk, and a flood.
 		synctest.Test(t, func(t *testing.T) {
-			files := quotaFileSystem{newMemoryFileSystem(), 24 << 20}
+			files := quotaFileSystem{disktest.NewFileSystem(), 24 << 20}
 			store := openArchivingStore(t, files, amendmentCount)
 			defer func() { requireNoError(t, store.Close()) }()
 			var isArchivedFirst atomic.Bool
-			files.setFault(func(called operation, path string) error {
-				if called == operationRemove && filepath.Ext(path) == segmentSuffix {
-					isArchivedFirst.Store(files.cached[store.log.getArchivePath("0")] != nil)
+			files.SetFault(func(called disktest.Operation, path string) error {
+				if called == disktest.OperationRemove && filepath.Ext(path) == segmentSuffix {
+					isArchivedFirst.Store(files.Cached[store.log.getArchivePath("0")] != nil)
 				}
 				return nil
 			})
@@ -226,10 +228,10 @@ func TestRetentionFreesAFullDiskOnlyAfterItHasArchivedTheAmendments(t *testing.T
 
 func TestRetentionAwaitsTheArchiveIfAnotherProgramTakesTheReserve(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := quotaFileSystem{newMemoryFileSystem(), 24 << 20}
+		files := quotaFileSystem{disktest.NewFileSystem(), 24 << 20}
 		store := openArchivingStore(t, files, 1000)
 		defer func() { requireNoError(t, store.Close()) }()
-		files.setFault(func(_ operation, path string) error {
+		files.SetFault(func(_ disktest.Operation, path string) error {
 			if strings.Contains(path, archiveDirectoryName) {
 				return syscall.ENOSPC
 			}
@@ -238,7 +240,7 @@ func TestRetentionAwaitsTheArchiveIfAnotherProgramTakesTheReserve(t *testing.T) 
 		allowRetention(store.Log(), clock.Network(1_000_000*time.Hour))
 		advanceTime(time.Minute)
 		start := store.Log().Start()
-		files.setFault(nil)
+		files.SetFault(nil)
 		advanceTime(time.Minute)
 		requireEqual(t, "Start while the archive is unwritable", start, 0)
 		requireEqual(t, "Start afterwards", store.Log().Start(), store.Log().End())
@@ -247,7 +249,7 @@ func TestRetentionAwaitsTheArchiveIfAnotherProgramTakesTheReserve(t *testing.T) 
 
 func TestReserveOfASmallLogHoldsTheLastChunk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files, chunk := quotaFileSystem{newMemoryFileSystem(), 2 << 20}, slices.Repeat([]Entry{{Message: newMessage(0, 1, 4096)}}, 60)
+		files, chunk := quotaFileSystem{disktest.NewFileSystem(), 2 << 20}, slices.Repeat([]Entry{{Message: newMessage(0, 1, 4096)}}, 60)
 		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
 		store.WriteChunk(0, chunk[1:])
 		requireNoError(t, store.Close())
@@ -258,7 +260,7 @@ func TestReserveOfASmallLogHoldsTheLastChunk(t *testing.T) {
 		})
 		appendMessages(store.Log(), 10, 4096)
 		advanceTime(time.Minute)
-		requireNoError(t, replaceFile(files, "other program", make([]byte, files.getFreeSize()), fileMode))
+		requireNoError(t, diskio.ReplaceFile(files, "other program", make([]byte, files.getFreeSize()), diskio.FileMode))
 		allowRetention(store.Log(), clock.Network(1_000_000*time.Hour))
 		advanceTime(time.Minute)
 		start := store.Log().Start()
@@ -269,38 +271,38 @@ func TestReserveOfASmallLogHoldsTheLastChunk(t *testing.T) {
 
 // inodeFileSystem holds at most maxFileCount files.
 type inodeFileSystem struct {
-	*memoryFileSystem
+	*disktest.FileSystem
 	maxFileCount *atomic.Int64
 }
 
-func (files inodeFileSystem) openFile(path string, flag int, mode fs.FileMode) (file, error) {
-	files.mutex.Lock()
-	isRefused := flag&os.O_CREATE != 0 && files.cached[path] == nil && int64(len(files.cached)) >= files.maxFileCount.Load()
-	files.mutex.Unlock()
+func (files inodeFileSystem) OpenFile(path string, flag int, mode fs.FileMode) (diskio.File, error) {
+	files.Mutex.Lock()
+	isRefused := flag&os.O_CREATE != 0 && files.Cached[path] == nil && int64(len(files.Cached)) >= files.maxFileCount.Load()
+	files.Mutex.Unlock()
 	if isRefused {
 		return nil, syscall.ENOSPC
 	}
-	return files.memoryFileSystem.openFile(path, flag, mode)
+	return files.FileSystem.OpenFile(path, flag, mode)
 }
 
 func TestRetentionWorksWithoutAFreeInode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := inodeFileSystem{newMemoryFileSystem(), new(atomic.Int64)}
+		files := inodeFileSystem{disktest.NewFileSystem(), new(atomic.Int64)}
 		files.maxFileCount.Store(1000)
 		store := openStore(t, testDirectory, Options{RetentionAge: time.Hour, files: files})
 		defer func() { _ = store.Close() }()
 		appendMessages(store.Log(), 10, 10)
 		advanceTime(time.Minute)
-		files.maxFileCount.Store(int64(len(files.cached)))
+		files.maxFileCount.Store(int64(len(files.Cached)))
 		allowRetention(store.Log(), clock.Network(2*time.Hour))
 		advanceTime(time.Minute)
-		requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 0)
+		requireEqual(t, "segment count", len(files.FindPaths(segmentSuffix)), 0)
 	})
 }
 
 func TestReserveHoldsTheAmendmentsThatPrecedeACrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := quotaFileSystem{newMemoryFileSystem(), 8 << 20}
+		files := quotaFileSystem{disktest.NewFileSystem(), 8 << 20}
 		options := Options{RetentionAge: time.Hour, files: files}
 		store := openStore(t, testDirectory, options)
 		var amendments []Entry
@@ -311,7 +313,7 @@ func TestReserveHoldsTheAmendmentsThatPrecedeACrash(t *testing.T) {
 		appendMessages(store.Log(), 10, 4096)
 		advanceTime(time.Second)
 		expectedSize := store.log.root.segments[0].AmendmentSize
-		killStore(t, store, files.memoryFileSystem)
+		killStore(t, store, files.FileSystem)
 		store = openStore(t, testDirectory, options)
 		defer func() { _ = store.Close() }()
 		recoveredSize := store.log.root.segments[0].AmendmentSize

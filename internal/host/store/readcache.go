@@ -77,11 +77,11 @@ func (cache *readCache[Key, Value]) start(log *diskLog, capacity, queueLength in
 			case <-log.stopped:
 				return
 			case next := <-cache.queue:
-				previousFailure := log.files.lastFailure.Load()
+				previousFailureCount := log.files.CountFailures()
 				if next.value, next.err = read(next.key); !errors.Is(next.err, errRemoved) {
 					log.setFailure(&failure, next.err)
 				}
-				if log.files.lastFailure.Load() != previousFailure {
+				if log.files.CountFailures() != previousFailureCount {
 					next.expiryTime = time.Now().Add(badPageCacheLifetime)
 				}
 				cache.unfinishedCount.Add(-1)

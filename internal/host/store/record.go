@@ -7,6 +7,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
 )
 
 // entryKind says what a position of the log holds.
@@ -26,8 +27,8 @@ const (
 const (
 	// The header ends with the tag, which a search could otherwise find only by hashing.
 	recordHeaderSize = 1 + 2 + 8 + 8 + 8 + 32
-	maxRecordSize    = recordHeaderSize + message.MaxEncodedSize + checksumSize
-	indexEntrySize   = 1 + 2 + 4 + 8 + 20 + checksumSize
+	maxRecordSize    = recordHeaderSize + message.MaxEncodedSize + diskformat.ChecksumSize
+	indexEntrySize   = 1 + 2 + 4 + 8 + 20 + diskformat.ChecksumSize
 )
 
 // logEntry is the content of one position. Its zero value is an unreadable entry.
@@ -82,7 +83,7 @@ func (entry logEntry) getAmendmentSize() int64 {
 	if entry.message == nil || !entry.message.ClaimsAmendment() {
 		return 0
 	}
-	return int64(recordHeaderSize + len(entry.message.Bytes()) + checksumSize)
+	return int64(recordHeaderSize + len(entry.message.Bytes()) + diskformat.ChecksumSize)
 }
 
 // getTag returns the zero Tag for a gap.
@@ -108,14 +109,14 @@ func (stored record) appendTo(output []byte, seed uint32) []byte {
 	if stored.message != nil {
 		body = stored.message.Bytes()
 	} else {
-		body = appendValue(nil, storedGap(*stored.gap))
+		body = diskformat.AppendValue(nil, storedGap(*stored.gap))
 	}
 	start := len(output)
 	output = byteOrder.AppendUint16(append(output, byte(stored.getKind())), uint16(len(body)))
 	output = byteOrder.AppendUint64(output, uint64(stored.position))
 	output = byteOrder.AppendUint64(output, uint64(stored.syncedEnd))
 	output = byteOrder.AppendUint64(output, uint64(stored.appendTime))
-	return appendChecksum(append(append(output, tag[:]...), body...), start, seed)
+	return diskformat.AppendChecksum(append(append(output, tag[:]...), body...), start, seed)
 }
 
 // verifyRecord returns the size of the record at the start of data, or 0 if its header or checksum is invalid.
@@ -124,11 +125,11 @@ func verifyRecord(data []byte, seed uint32) (size int) {
 		return 0
 	}
 	kind := entryKind(data[0])
-	size = recordHeaderSize + int(byteOrder.Uint16(data[1:])) + checksumSize
+	size = recordHeaderSize + int(byteOrder.Uint16(data[1:])) + diskformat.ChecksumSize
 	if (kind != kindMessage && kind != kindGap && kind != kindReplica) || size > min(len(data), maxRecordSize) {
 		return 0
 	}
-	if _, isValid := verifyChecksum(data[:size], seed); !isValid {
+	if _, isValid := diskformat.VerifyChecksum(data[:size], seed); !isValid {
 		return 0
 	}
 	return size
@@ -144,7 +145,7 @@ func getRecordTag(encoded []byte) message.Tag {
 
 // getRecordPayload takes one whole record of kindMessage.
 func getRecordPayload(encoded []byte) []byte {
-	return message.FindPayload(encoded[recordHeaderSize : len(encoded)-checksumSize])
+	return message.FindPayload(encoded[recordHeaderSize : len(encoded)-diskformat.ChecksumSize])
 }
 
 // decodeRecord returns the record at the start of data and its size, or size 0 if
@@ -153,7 +154,7 @@ func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded rec
 	if size = verifyRecord(data, seed); size == 0 {
 		return record{}, 0
 	}
-	kind, content := entryKind(data[0]), data[:size-checksumSize]
+	kind, content := entryKind(data[0]), data[:size-diskformat.ChecksumSize]
 	decoded.position = getRecordPosition(content)
 	decoded.syncedEnd = inbox.Position(byteOrder.Uint64(content[11:]))
 	decoded.appendTime = clock.Network(byteOrder.Uint64(content[19:]))
@@ -198,13 +199,13 @@ func (entry indexEntry) appendTo(output []byte, seed uint32) []byte {
 	output = byteOrder.AppendUint32(output, uint32(entry.fingerprint.Hour))
 	output = byteOrder.AppendUint64(output, entry.fingerprint.High)
 	output = byteOrder.AppendUint64(output, entry.fingerprint.Low)
-	return appendChecksum(output, start, seed)
+	return diskformat.AppendChecksum(output, start, seed)
 }
 
 // decodeIndexEntry returns an entry of kindUnknown if data is not valid.
 func decodeIndexEntry(data *[indexEntrySize]byte, seed uint32) indexEntry {
 	kind := entryKind(data[0])
-	if _, isValid := verifyChecksum(data[:], seed); !isValid || kind == kindUnknown || kind > kindReplica {
+	if _, isValid := diskformat.VerifyChecksum(data[:], seed); !isValid || kind == kindUnknown || kind > kindReplica {
 		return indexEntry{}
 	}
 	return indexEntry{

@@ -13,12 +13,14 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 // openLog recovers or creates the log in directory and starts its goroutines.
-func openLog(files fileSystem, directory string, options Options) (*diskLog, error) {
+func openLog(files diskio.FileSystem, directory string, options Options) (*diskLog, error) {
 	log := &diskLog{
-		files:     &retryingFileSystem{fileSystem: files, probePath: filepath.Join(directory, manifestName)},
+		files:     &diskio.RetryingFileSystem{FileSystem: files, ProbePath: filepath.Join(directory, manifestName)},
 		directory: directory, options: options,
 		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
 		stopped:       make(chan struct{}),
@@ -109,7 +111,7 @@ func (log *diskLog) loadManifest() (isVersion1 bool, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, log.createManifest()
 	}
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, diskformat.ErrCorrupt) {
 		return false, fmt.Errorf("%s: %w; delete %s to start with an empty inbox", path, err, log.directory)
 	}
 	if err != nil {
@@ -117,29 +119,29 @@ func (log *diskLog) loadManifest() (isVersion1 bool, err error) {
 	}
 	log.root = root
 	// A killed process may have renamed the manifest without syncing the rename.
-	return version == 1, log.files.syncDirectory(log.directory)
+	return version == 1, log.files.SyncDirectory(log.directory)
 }
 
 func (log *diskLog) createManifest() error {
-	if err := log.files.makeDirectory(log.directory); err != nil {
+	if err := log.files.MakeDirectory(log.directory); err != nil {
 		return err
 	}
-	names, err := log.files.listDirectory(log.directory)
+	names, err := log.files.ListDirectory(log.directory)
 	if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(names, isLogFile) {
-		return fmt.Errorf("%w: %s has log files but no %s; delete it to start with an empty inbox", ErrCorrupt, log.directory, manifestName)
+		return fmt.Errorf("%w: %s has log files but no %s; delete it to start with an empty inbox", diskformat.ErrCorrupt, log.directory, manifestName)
 	}
 	dataDirectory := filepath.Dir(log.directory)
-	if err := log.files.syncDirectory(dataDirectory); err != nil {
+	if err := log.files.SyncDirectory(dataDirectory); err != nil {
 		return err
 	}
 	// The data directory may be new too. Its parent need not be readable.
-	if err := log.files.syncDirectory(filepath.Dir(dataDirectory)); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := log.files.SyncDirectory(filepath.Dir(dataDirectory)); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	log.root.Salt, log.root.epochs, log.root.progress = message.Salt(generateRandomID()), appendEpoch(nil, 0), &inbox.Progress{}
+	log.root.Salt, log.root.epochs, log.root.progress = message.Salt(diskformat.GenerateRandomID()), appendEpoch(nil, 0), &inbox.Progress{}
 	return log.writeManifest()
 }
 
@@ -153,14 +155,14 @@ func (log *diskLog) createManifest() error {
 func (log *diskLog) recoverSegment(last *segment) error {
 	maxCount, fileSizes := int64(last.Count), map[string]int64{}
 	for suffix, minEntrySize := range map[string]int64{segmentSuffix: recordHeaderSize, indexSuffix: indexEntrySize} {
-		size, err := getFileSize(log.files, log.getPath(last.getName(suffix)))
-		if err != nil && !isDamage(err) {
+		size, err := diskio.GetFileSize(log.files, log.getPath(last.getName(suffix)))
+		if err != nil && !diskio.IsDamage(err) {
 			return err
 		}
 		maxCount, fileSizes[suffix] = max(maxCount, size/minEntrySize), size
 	}
 	entries, indexErr := log.readRawIndex(*last, last.First, int(min(maxCount, maxSegmentEntryCount)))
-	if indexErr != nil && !isBadPage(indexErr) {
+	if indexErr != nil && !diskio.IsBadPage(indexErr) {
 		return indexErr
 	}
 	indexedPrefixCount, provenCount := 0, int(last.Count)
@@ -173,7 +175,7 @@ func (log *diskLog) recoverSegment(last *segment) error {
 		}
 	}
 	syncedEnd, scanErr := log.scanRecords(*last, entries)
-	if scanErr != nil && !isBadPage(scanErr) {
+	if scanErr != nil && !diskio.IsBadPage(scanErr) {
 		return scanErr
 	}
 	provenCount = max(provenCount, int(syncedEnd-last.First))
@@ -215,15 +217,15 @@ func (log *diskLog) recoverSegment(last *segment) error {
 // offset on again: after a failed sync they may exist in the page cache alone.
 // It leaves a tail with a bad page, which a truncation would have to read.
 func (log *diskLog) resyncSegment(last segment, offset int64, hasBadPage bool) error {
-	records, err := log.files.openFile(log.getPath(last.getName(segmentSuffix)), os.O_RDWR, 0)
+	records, err := log.files.OpenFile(log.getPath(last.getName(segmentSuffix)), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(records)
-	fileSize, err := records.getSize()
+	defer diskio.CloseQuietly(records)
+	fileSize, err := records.GetSize()
 	if err != nil {
 		return err
 	}
@@ -243,7 +245,7 @@ func (log *diskLog) resyncSegment(last segment, offset int64, hasBadPage bool) e
 			return err
 		}
 	}
-	return records.syncData()
+	return records.SyncData()
 }
 
 // close stops the goroutines and makes everything durable.

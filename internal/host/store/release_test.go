@@ -9,6 +9,8 @@ import (
 
 	"treecast/internal/format/message"
 	"treecast/internal/host/config"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 	"treecast/internal/testutil/releasetest"
 )
 
@@ -30,8 +32,8 @@ func TestLogOfTheFirstReleaseDecodesAndEncodesToTheSameBytes(t *testing.T) {
 	}
 
 	listed := root.segments[0]
-	records := byteOrder.AppendUint32(appendFileHeader(nil, segmentMagic), listed.Seed)
-	index := appendFileHeader(nil, indexMagic)
+	records := byteOrder.AppendUint32(diskformat.AppendHeader(nil, segmentFormat), listed.Seed)
+	index := diskformat.AppendHeader(nil, indexFormat)
 	for data := readLogFile(listed.getName(segmentSuffix)); len(records) < len(data); {
 		stored, size := decodeRecord(network, data[len(records):], listed.Seed)
 		requireEqual(t, "validity of a record", size > 0, true)
@@ -48,9 +50,9 @@ func TestLogOfTheFirstReleaseDecodesAndEncodesToTheSameBytes(t *testing.T) {
 	requireNoError(t, err)
 	endCursor, progress := store.EndCursor(), store.Log().StoredProgress()
 	requireNoError(t, store.Close())
-	requireEqual(t, "version of the new manifest", readFileVersion(readLogFile(manifestName)), 4)
+	requireEqual(t, "version of the new manifest", diskformat.ReadVersion(readLogFile(manifestName)), 4)
 	obsoletePath := store.log.getPath("1.keys" + keyMirrorSuffixV1)
-	requireNoError(t, os.WriteFile(obsoletePath, nil, fileMode))
+	requireNoError(t, os.WriteFile(obsoletePath, nil, diskio.FileMode))
 
 	store, err = Open(settings.DataDir, Options{Network: network})
 	requireNoError(t, err)

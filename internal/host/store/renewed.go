@@ -3,11 +3,12 @@ package store
 import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const (
-	renewedName  = "renewed"
-	renewedMagic = "TCrenew\n"
+	renewedName = "renewed"
 )
 
 // renewedTable matters only against a dishonest sender, so its failures do not stop the log. diskLog.mutex guards it.
@@ -38,7 +39,7 @@ func (log *diskLog) saveRenewed() {
 	if table.addedCount == table.savedCount || log.isUsingReserve {
 		return
 	}
-	if replaceFile(log.files, log.getPath(renewedName), encodeDocument(renewedMagic, log.options.Network, appendList(nil, table.List())), fileMode) == nil {
+	if diskio.ReplaceFile(log.files, log.getPath(renewedName), diskformat.EncodeDocument(renewedFormat, log.options.Network, diskformat.AppendList(nil, table.List())), diskio.FileMode) == nil {
 		log.mutex.Lock()
 		defer log.mutex.Unlock()
 		log.renewed.savedCount = table.addedCount
@@ -47,10 +48,10 @@ func (log *diskLog) saveRenewed() {
 
 // loadRenewed ignores a file that is unreadable or damaged.
 func (log *diskLog) loadRenewed() {
-	data, _ := readFile(log.files.fileSystem, log.getPath(renewedName)) // Incomplete data fails its checksum.
-	input := &decoder{}
-	input.remaining, input.err = decodeDocument(renewedMagic, log.options.Network, data)
-	for _, short := range decodeList[message.ShortID](input) {
+	data, _ := diskio.ReadFile(log.files.FileSystem, log.getPath(renewedName)) // Incomplete data fails its checksum.
+	input := &diskformat.Decoder{}
+	input.Remaining, input.Err = diskformat.DecodeDocument(renewedFormat, log.options.Network, data)
+	for _, short := range diskformat.DecodeList[message.ShortID](input) {
 		log.renewed.Add(short)
 	}
 }

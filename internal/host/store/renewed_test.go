@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/testutil/disktest"
 )
 
 func TestRenewedMarksAreDurableWithTheNextProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files})
 		store.log.MarkRenewed(7)
 		store.log.SetProgress(&inbox.Progress{}, true)

@@ -9,6 +9,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/disktest"
 )
 
 // appendCatchUps returns the positions that it has appended, oldest message first.
@@ -35,7 +36,7 @@ func appendCatchUps(t *rapid.T, log *diskLog) (ordered []inbox.Position) {
 func TestReorderedSearchVisitsEachEntryOnceAndHistoryLast(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
-			options := Options{files: newMemoryFileSystem(), RetentionSize: rapid.SampledFrom([]int64{0, 8000}).Draw(t, "retentionSize")}
+			options := Options{files: disktest.NewFileSystem(), RetentionSize: rapid.SampledFrom([]int64{0, 8000}).Draw(t, "retentionSize")}
 			store := openStore(t, testDirectory, options)
 			defer func() { _ = store.Close() }()
 			expected := appendCatchUps(t, store.log)
@@ -81,7 +82,7 @@ func TestReorderedSearchVisitsEachEntryOnceAndHistoryLast(t *testing.T) {
 }
 
 func TestOutageDuringACatchUpStartsAnother(t *testing.T) {
-	store := openStore(t, testDirectory, Options{files: newMemoryFileSystem()})
+	store := openStore(t, testDirectory, Options{files: disktest.NewFileSystem()})
 	defer func() { _ = store.Close() }()
 	store.log.AppendMessage(newMessage(0, 1, 300), 1) // live
 	for _, catchUpStart := range []inbox.Position{0, 0, 2, 2} {

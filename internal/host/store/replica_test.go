@@ -12,6 +12,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
 )
 
 func TestRelayServesARemovedMessageFromAReplicaThatNoReaderGets(t *testing.T) {
@@ -69,13 +70,13 @@ func TestEvictedKeysOutlastARestart(t *testing.T) {
 }
 
 func TestManifestsOfVersions2And3AreRead(t *testing.T) {
-	addedSize := 3*listCountSize + 2*binary.Size(chain.Conflict{}) + 2*8
-	for version, absentSize := range map[uint32]int{2: listCountSize + addedSize, 3: addedSize} {
+	addedSize := 3*diskformat.ListCountSize + 2*binary.Size(chain.Conflict{}) + 2*8
+	for version, absentSize := range map[uint32]int{2: diskformat.ListCountSize + addedSize, 3: addedSize} {
 		root := manifest{epochs: []epoch{{}}, progress: &inbox.Progress{SkipEnd: 7}}
 		encoded, progress := root.encode(testNetwork), appendProgress(nil, root.progress)
 		encoded = encoded[:bytes.Index(encoded, progress)+len(progress)-absentSize]
-		byteOrder.PutUint32(encoded[len(manifestMagic):], version)
-		decoded, err := decodeManifest(testNetwork, appendChecksum(encoded, 0, 0))
+		byteOrder.PutUint32(encoded[diskformat.MagicSize:], version)
+		decoded, err := decodeManifest(testNetwork, diskformat.AppendChecksum(encoded, 0, 0))
 		requireNoError(t, err)
 		requireEqual(t, "SkipEnd", decoded.progress.SkipEnd, 7)
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/host/diskio"
 )
 
 // Retention writes a key file, the archive and the manifest before it deletes anything. The reserve
@@ -29,7 +30,7 @@ const (
 // maintainWithReserve is maintain, repeated with the reserve's space if a full disk blocks retention.
 func (log *diskLog) maintainWithReserve() error {
 	err := log.maintain()
-	if isDiskFull(err) {
+	if diskio.IsDiskFull(err) {
 		if !log.isRemovalDue() {
 			return err
 		}
@@ -50,9 +51,9 @@ func (log *diskLog) getSparePath(index int) string {
 func (log *diskLog) releaseReserve() error {
 	log.reserveFileMutex.Lock()
 	defer log.reserveFileMutex.Unlock()
-	err := removeIfExists(log.files, log.getPath(reserveName))
+	err := diskio.RemoveIfExists(log.files, log.getPath(reserveName))
 	for index := range spareFileCount {
-		err = cmp.Or(err, removeIfExists(log.files, log.getSparePath(index)))
+		err = cmp.Or(err, diskio.RemoveIfExists(log.files, log.getSparePath(index)))
 	}
 	log.reserveSize, log.spareCount = 0, 0
 	return err
@@ -112,7 +113,7 @@ func (log *diskLog) measureAmendments(listed segment, entries []indexEntry) (ame
 	for _, entry := range entries {
 		if offset := int64(entry.offset); offset < windowStart || entry.getEndOffset() > windowEnd {
 			windowStart, windowEnd = offset, offset+ioBufferSize
-			_ = readRange(log.files, log.getPath(listed.getName(segmentSuffix)), offset, buffer) // An unread record fails its checksum.
+			_ = diskio.ReadRange(log.files, log.getPath(listed.getName(segmentSuffix)), offset, buffer) // An unread record fails its checksum.
 		}
 		if stored, size := decodeRecord(log.options.Network, buffer[int64(entry.offset)-windowStart:][:entry.size], listed.Seed); size == 0 {
 			amendmentSize += int64(entry.size)
@@ -138,11 +139,11 @@ func (log *diskLog) growReserve() {
 	defer log.reserveFileMutex.Unlock()
 	_ = log.extendReserve(size)
 	for ; log.reserveSize > 0 && log.spareCount < spareFileCount; log.spareCount++ {
-		opened, err := log.files.openFile(log.getSparePath(log.spareCount), os.O_WRONLY|os.O_CREATE, fileMode)
+		opened, err := log.files.OpenFile(log.getSparePath(log.spareCount), os.O_WRONLY|os.O_CREATE, diskio.FileMode)
 		if err != nil {
 			return
 		}
-		closeQuietly(opened)
+		diskio.CloseQuietly(opened)
 	}
 }
 
@@ -153,10 +154,10 @@ func (log *diskLog) writeReservedBatch(batch []logEntry) (count int, err error) 
 	keptSize := max(log.reserveSize, presentSize)
 	err = log.extendReserve(size)
 	log.reserveFileMutex.Unlock()
-	if !isDiskFull(err) { // Any other failure of the reserve stops no commit.
+	if !diskio.IsDiskFull(err) { // Any other failure of the reserve stops no commit.
 		count, err = log.writeBatch(batch)
 	}
-	if isDiskFull(err) {
+	if diskio.IsDiskFull(err) {
 		log.shrinkReserve(keptSize)
 	}
 	return count, err
@@ -167,11 +168,11 @@ func (log *diskLog) extendReserve(size int64) error {
 	if size <= log.reserveSize {
 		return nil
 	}
-	opened, err := log.files.openFile(log.getPath(reserveName), os.O_WRONLY|os.O_CREATE, fileMode)
+	opened, err := log.files.OpenFile(log.getPath(reserveName), os.O_WRONLY|os.O_CREATE, diskio.FileMode)
 	if err != nil {
 		return err
 	}
-	defer closeQuietly(opened)
+	defer diskio.CloseQuietly(opened)
 	// Random bytes take space on a file system that compresses, too.
 	writtenSize, err := io.CopyN(io.NewOffsetWriter(opened, log.reserveSize), rand.Reader, size-log.reserveSize)
 	log.reserveSize += writtenSize
@@ -185,8 +186,8 @@ func (log *diskLog) shrinkReserve(size int64) {
 	if size >= log.reserveSize {
 		return
 	}
-	if opened, err := log.files.openFile(log.getPath(reserveName), os.O_WRONLY, 0); err == nil {
-		defer closeQuietly(opened)
+	if opened, err := log.files.OpenFile(log.getPath(reserveName), os.O_WRONLY, 0); err == nil {
+		defer diskio.CloseQuietly(opened)
 		if opened.Truncate(size) == nil {
 			log.reserveSize = size
 		}

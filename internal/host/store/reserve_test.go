@@ -7,19 +7,20 @@ import (
 
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/disktest"
 )
 
 func (disk *faultyDisk) requireRetentionOnAFullDisk(messages []*message.Message) {
 	t := disk.t
 	getUsedSize := func() (size int) {
-		for _, node := range disk.files.cached {
-			size += len(node.cached)
+		for _, node := range disk.files.Cached {
+			size += len(node.Cached)
 		}
 		return size
 	}
 	capacity := getUsedSize()
-	disk.files.setFault(func(called operation, _ string) error {
-		if called == operationWrite && getUsedSize() >= capacity {
+	disk.files.SetFault(func(called disktest.Operation, _ string) error {
+		if called == disktest.OperationWrite && getUsedSize() >= capacity {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -27,7 +28,7 @@ func (disk *faultyDisk) requireRetentionOnAFullDisk(messages []*message.Message)
 	allowRetention(disk.Log(), clock.Network(2*time.Hour))
 	advanceTime(time.Minute)
 	requireNoError(t, disk.Err())
-	requireEqual(t, "segment count", len(disk.files.findPaths(segmentSuffix)), 0)
+	requireEqual(t, "segment count", len(disk.files.FindPaths(segmentSuffix)), 0)
 	disk.reopenStore()
 	requireKeys(t, disk.Log(), messages)
 }
@@ -49,9 +50,9 @@ func TestRetentionFreesAFullDiskWithADamagedKeyFile(t *testing.T) {
 		messages := appendMessages(disk.Log(), disk.log.options.keyFlushCount, 10)
 		advanceTime(time.Second)
 		// The reserve is built anew, without the space that the unflushed keys needed.
-		requireNoError(t, disk.files.remove(disk.log.getPath(reserveName)))
+		requireNoError(t, disk.files.Remove(disk.log.getPath(reserveName)))
 		disk.reopenStore()
-		disk.files.modifyFile(disk.files.findPaths(keyFileSuffix)[0], func(data []byte) []byte { return make([]byte, len(data)) })
+		disk.files.ModifyFile(disk.files.FindPaths(keyFileSuffix)[0], func(data []byte) []byte { return make([]byte, len(data)) })
 		disk.requireRetentionOnAFullDisk(messages)
 	})
 }

@@ -6,17 +6,18 @@ import (
 	"time"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/testutil/disktest"
 )
 
 // copyWithoutSync returns the files as a restore from a backup leaves them: in the
 // page cache only.
-func copyWithoutSync(files *memoryFileSystem) *memoryFileSystem {
-	restored := files.clone()
-	clear(restored.durable)
-	for _, node := range restored.cached {
-		node.durable = nil
-		for page := range len(node.cached)/memoryPageSize + 1 {
-			node.dirtyPages[page] = true
+func copyWithoutSync(files *disktest.FileSystem) *disktest.FileSystem {
+	restored := files.Clone()
+	clear(restored.Durable)
+	for _, node := range restored.Cached {
+		node.Durable = nil
+		for page := range len(node.Cached)/disktest.PageSize + 1 {
+			node.DirtyPages[page] = true
 		}
 	}
 	return restored
@@ -25,7 +26,7 @@ func copyWithoutSync(files *memoryFileSystem) *memoryFileSystem {
 // A node serves and acknowledges what it finds, so that must survive a power loss.
 func TestRestoredCopySurvivesPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		original := newMemoryFileSystem()
+		original := disktest.NewFileSystem()
 		options := Options{files: original, segmentSize: 10_000, tailSize: 1, keyFlushCount: 100}
 		store := openStore(t, testDirectory, options)
 		messages := appendMessages(store.Log(), 150, 10)
@@ -38,7 +39,7 @@ func TestRestoredCopySurvivesPowerLoss(t *testing.T) {
 			restored := copyWithoutSync(original)
 			options.files = restored
 			killStore(t, openStore(t, testDirectory, options), restored)
-			restored.losePower(seed)
+			restored.LosePower(seed)
 
 			store = openStore(t, testDirectory, options)
 			requireKeys(t, store.Log(), messages)

@@ -10,6 +10,7 @@ import (
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/diskio"
 )
 
 const (
@@ -25,7 +26,7 @@ func MapRoster(path string, operator keys.OperatorPublic) (*roster.Roster, error
 	if err != nil {
 		return nil, fmt.Errorf("read the roster: %w", err)
 	}
-	defer closeQuietly(opened)
+	defer diskio.CloseQuietly(opened)
 	encoded, err := io.ReadAll(io.LimitReader(opened, roster.MaxEncodedSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("read the roster: %w", err)
@@ -59,7 +60,7 @@ func (directory RosterDirectory) GetRosterPath(serial uint64) string {
 // MapAll returns the stored rosters that are valid. Neighbors can replace the others.
 func (directory RosterDirectory) MapAll() []*roster.Roster {
 	var rosters []*roster.Roster
-	names, _ := osFileSystem{}.listDirectory(directory.path)
+	names, _ := diskio.OS{}.ListDirectory(directory.path)
 	for _, name := range names {
 		if filepath.Ext(name) != rosterSuffix {
 			continue
@@ -73,9 +74,9 @@ func (directory RosterDirectory) MapAll() []*roster.Roster {
 
 // RemoveOthers deletes every stored roster but those with the given serials.
 func (directory RosterDirectory) RemoveOthers(serials ...uint64) error {
-	names, err := osFileSystem{}.listDirectory(directory.path)
+	names, err := diskio.OS{}.ListDirectory(directory.path)
 	for _, name := range names {
-		isRosterFile := filepath.Ext(name) == rosterSuffix || filepath.Ext(name) == temporarySuffix
+		isRosterFile := filepath.Ext(name) == rosterSuffix || filepath.Ext(name) == diskio.TemporarySuffix
 		if isRosterFile && !slices.ContainsFunc(serials, func(serial uint64) bool { return formatRosterName(serial) == name }) {
 			err = errors.Join(err, os.Remove(filepath.Join(directory.path, name)))
 		}
@@ -85,10 +86,10 @@ func (directory RosterDirectory) RemoveOthers(serials ...uint64) error {
 
 // WriteRoster durably stores a roster under its serial.
 func (directory RosterDirectory) WriteRoster(written *roster.Roster) error {
-	if err := CreateDirectory(directory.path); err != nil {
+	if err := diskio.CreateDirectory(directory.path); err != nil {
 		return err
 	}
-	return WriteFileAtomically(directory.GetRosterPath(written.Serial), written.Bytes(), fileMode)
+	return diskio.WriteFileAtomically(directory.GetRosterPath(written.Serial), written.Bytes(), diskio.FileMode)
 }
 
 // ReadConflict returns the certificate of WriteConflict, or nil if there is no valid one.
@@ -107,8 +108,8 @@ func (directory RosterDirectory) WriteConflict(certificate *roster.Certificate) 
 	if certificate == nil {
 		return os.RemoveAll(path)
 	}
-	if err := CreateDirectory(directory.path); err != nil {
+	if err := diskio.CreateDirectory(directory.path); err != nil {
 		return err
 	}
-	return WriteFileAtomically(path, certificate.Bytes(), fileMode)
+	return diskio.WriteFileAtomically(path, certificate.Bytes(), diskio.FileMode)
 }

@@ -6,18 +6,19 @@ import (
 	"path/filepath"
 	"testing"
 
+	"treecast/internal/host/diskio"
 	"treecast/internal/testutil/rostertest"
 )
 
 func TestRosterDoesNotDependOnItsFileAfterTheRead(t *testing.T) {
 	network, path := rostertest.NewNetwork(t, 10, nil), filepath.Join(t.TempDir(), "roster")
 	encoded := network.Roster.Bytes()
-	requireNoError(t, os.WriteFile(path, encoded, fileMode))
+	requireNoError(t, os.WriteFile(path, encoded, diskio.FileMode))
 	read, err := MapRoster(path, network.Operator.Public())
 	requireNoError(t, err)
 	// A mapping shows the zeros, and raises SIGBUS after the truncation as for a bad sector.
 	for _, damaged := range [][]byte{make([]byte, len(encoded)), nil} {
-		requireNoError(t, os.WriteFile(path, damaged, fileMode))
+		requireNoError(t, os.WriteFile(path, damaged, diskio.FileMode))
 		requireEqual(t, "equality with the signed bytes", bytes.Equal(read.Bytes(), encoded), true)
 	}
 }

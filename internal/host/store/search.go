@@ -10,6 +10,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/query"
 )
 
@@ -51,7 +52,7 @@ func (store *Store) SearchEntries(ctx context.Context, search Search) (nextCurso
 		}
 	}
 	var batch recordBatch
-	defer batch.files.closeFiles()
+	defer batch.files.CloseFiles()
 	finder := store.newCandidateFinder(search.Plan)
 	defer finder.close()
 	isVisiting, stop := true, end-min(end, inbox.Position(search.MaxEntryCount))
@@ -109,7 +110,7 @@ func (log *diskLog) readAllEntries(first, end inbox.Position) (entries []logEntr
 
 // recordBatch holds consecutive encoded messages. Each read reuses its memory.
 type recordBatch struct {
-	files   openFileCache
+	files   diskio.OpenFileCache
 	seed    uint32
 	data    []byte
 	records [][]byte
@@ -132,10 +133,10 @@ func (log *diskLog) readRecordBatch(first inbox.Position, count int, batch *reco
 	if first+inbox.Position(count) > listed.getEnd() {
 		return false
 	}
-	batch.files.fileSystem = log.files
+	batch.files.FileSystem = log.files
 	readData := func(suffix string, start, end int64) bool {
 		batch.data = slices.Grow(batch.data[:0], int(end-start))[:end-start]
-		return readRange(&batch.files, log.getPath(listed.getName(suffix)), start, batch.data) == nil
+		return diskio.ReadRange(&batch.files, log.getPath(listed.getName(suffix)), start, batch.data) == nil
 	}
 	last := first + inbox.Position(count) - 1
 	if !readData(indexSuffix, listed.getIndexOffset(first), listed.getIndexOffset(last+1)) {

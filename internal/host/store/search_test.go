@@ -11,6 +11,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/disktest"
 )
 
 // A search in steps of any size visits, in reverse, what ReadEntries returns.
@@ -18,7 +19,7 @@ func TestSearchEqualsReversedRead(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			retentionSize := rapid.SampledFrom([]int64{0, 100_000}).Draw(t, "retentionSize")
-			store := openStore(t, testDirectory, Options{files: newMemoryFileSystem(), segmentSize: 60_000, tailSize: 1, RetentionSize: retentionSize})
+			store := openStore(t, testDirectory, Options{files: disktest.NewFileSystem(), segmentSize: 60_000, tailSize: 1, RetentionSize: retentionSize})
 			defer func() { _ = store.Close() }()
 			for range rapid.IntRange(0, 4).Draw(t, "batchCount") {
 				appendMessages(store.Log(), 300, 10)

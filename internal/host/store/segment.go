@@ -10,13 +10,15 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const (
 	segmentSuffix = ".segment"
 	indexSuffix   = ".index"
 
-	segmentHeaderSize    = int64(fileHeaderSize) + 4
+	segmentHeaderSize    = int64(diskformat.HeaderSize) + 4
 	maxSegmentSize       = 64 << 20
 	maxSegmentEntryCount = 1 << 15
 	// ioBufferSize bounds one read or write of records.
@@ -44,7 +46,7 @@ func (listed segment) getName(suffix string) string {
 }
 
 func (listed segment) getIndexOffset(position inbox.Position) int64 {
-	return int64(fileHeaderSize) + int64(position-listed.First)*indexEntrySize
+	return int64(diskformat.HeaderSize) + int64(position-listed.First)*indexEntrySize
 }
 
 func (listed segment) getDiskSize() int64 {
@@ -52,10 +54,10 @@ func (listed segment) getDiskSize() int64 {
 }
 
 // writeIndex stores the entries of the positions from first on.
-func (listed segment) writeIndex(index file, first inbox.Position, entries []indexEntry) error {
-	output, offset := make([]byte, 0, fileHeaderSize+len(entries)*indexEntrySize), listed.getIndexOffset(first)
+func (listed segment) writeIndex(index diskio.File, first inbox.Position, entries []indexEntry) error {
+	output, offset := make([]byte, 0, diskformat.HeaderSize+len(entries)*indexEntrySize), listed.getIndexOffset(first)
 	if first == listed.First {
-		output, offset = appendFileHeader(output, indexMagic), 0
+		output, offset = diskformat.AppendHeader(output, indexFormat), 0
 	}
 	for i, entry := range entries {
 		output = entry.appendTo(output, listed.Seed+uint32(first)+uint32(i))
@@ -67,11 +69,11 @@ func (listed segment) writeIndex(index file, first inbox.Position, entries []ind
 func (log *diskLog) getPath(name string) string { return filepath.Join(log.directory, name) }
 
 // readRawIndex returns count entries from first on, invalid ones as kindUnknown.
-// It also returns them with an errBadPage.
+// It also returns them with an diskio.ErrBadPage.
 func (log *diskLog) readRawIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
 	data := make([]byte, count*indexEntrySize)
-	err := readRange(log.files, log.getPath(listed.getName(indexSuffix)), listed.getIndexOffset(first), data)
-	if err != nil && !isBadPage(err) {
+	err := diskio.ReadRange(log.files, log.getPath(listed.getName(indexSuffix)), listed.getIndexOffset(first), data)
+	if err != nil && !diskio.IsBadPage(err) {
 		return nil, err
 	}
 	entries := make([]indexEntry, count)
@@ -89,10 +91,10 @@ var errRemoved = errors.New("the segment was removed")
 func isLost(entry indexEntry) bool { return entry.kind == kindLost }
 
 // readIndex is readRawIndex, but rebuilds a damaged index from the records. With an
-// errBadPage, it returns as kindLost the entries that may only be unreadable for now.
+// diskio.ErrBadPage, it returns as kindLost the entries that may only be unreadable for now.
 func (log *diskLog) readIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
 	entries, err := log.readRawIndex(listed, first, count)
-	if err != nil && !isBadPage(err) {
+	if err != nil && !diskio.IsBadPage(err) {
 		return nil, err
 	}
 	// Earlier releases stored kindLost for intact records too, so it is checked once per start.
@@ -112,20 +114,20 @@ func (log *diskLog) readIndex(listed segment, first inbox.Position, count int) (
 // readAvailableIndex is readIndex for readers, which skip the entries of bad pages.
 func (log *diskLog) readAvailableIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
 	entries, err := log.readIndex(listed, first, count)
-	if isBadPage(err) {
+	if diskio.IsBadPage(err) {
 		return entries, nil
 	}
 	return entries, err
 }
 
-// rebuildIndex returns all entries of a segment, and stores them unless it returns an errBadPage too.
+// rebuildIndex returns all entries of a segment, and stores them unless it returns an diskio.ErrBadPage too.
 func (log *diskLog) rebuildIndex(listed segment) ([]indexEntry, error) {
 	entries, indexErr := log.readRawIndex(listed, listed.First, int(listed.Count))
-	if indexErr != nil && !isBadPage(indexErr) {
+	if indexErr != nil && !diskio.IsBadPage(indexErr) {
 		return nil, indexErr
 	}
 	_, scanErr := log.scanRecords(listed, entries)
-	if scanErr != nil && !isBadPage(scanErr) {
+	if scanErr != nil && !diskio.IsBadPage(scanErr) {
 		return nil, scanErr
 	}
 	if listed.First < log.Start() {
@@ -145,23 +147,23 @@ func (log *diskLog) rebuildIndex(listed segment) ([]indexEntry, error) {
 }
 
 func (log *diskLog) rewriteIndex(listed segment, entries []indexEntry) error {
-	index, err := log.files.openFile(log.getPath(listed.getName(indexSuffix)), os.O_WRONLY|os.O_CREATE, fileMode)
+	index, err := log.files.OpenFile(log.getPath(listed.getName(indexSuffix)), os.O_WRONLY|os.O_CREATE, diskio.FileMode)
 	if err != nil {
 		return err
 	}
-	return errors.Join(listed.writeIndex(index, listed.First, entries), index.syncData(), index.Close())
+	return errors.Join(listed.writeIndex(index, listed.First, entries), index.SyncData(), index.Close())
 }
 
 // scanRecords fills the unknown and the lost ones of a segment's entries from its records,
 // searching past invalid bytes. It returns the highest syncedEnd of any record, and an
-// errBadPage if it has searched past one.
+// diskio.ErrBadPage if it has searched past one.
 func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Position, error) {
 	path := log.getPath(listed.getName(segmentSuffix))
-	fileSize, err := getFileSize(log.files, path)
+	fileSize, err := diskio.GetFileSize(log.files, path)
 	var pageErr error
-	if isBadPage(err) {
+	if diskio.IsBadPage(err) {
 		pageErr = err
-	} else if err != nil && !isDamage(err) {
+	} else if err != nil && !diskio.IsDamage(err) {
 		return 0, err
 	}
 	offset := segmentHeaderSize
@@ -177,7 +179,7 @@ func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Pos
 	for offset < fileSize {
 		if len(window) < int(min(int64(maxRecordSize), fileSize-offset)) {
 			window = buffer[:min(int64(len(buffer)), fileSize-offset)]
-			if err := readRange(log.files, path, offset, window); isBadPage(err) {
+			if err := diskio.ReadRange(log.files, path, offset, window); diskio.IsBadPage(err) {
 				pageErr = err
 			} else if err != nil {
 				return 0, err
@@ -223,7 +225,7 @@ func (log *diskLog) readRecords(listed segment, first inbox.Position, count int)
 		start, end = min(start, int64(entry.offset)), max(end, entry.getEndOffset())
 	}
 	data := make([]byte, end-start)
-	if err := readRange(log.files, log.getPath(listed.getName(segmentSuffix)), start, data); err != nil && !isBadPage(err) {
+	if err := diskio.ReadRange(log.files, log.getPath(listed.getName(segmentSuffix)), start, data); err != nil && !diskio.IsBadPage(err) {
 		return nil, err
 	}
 	entries, unreadableCount := make([]logEntry, count), 0

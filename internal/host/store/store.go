@@ -20,21 +20,11 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskio"
 )
 
 // Errors that the errors of this package wrap.
 var (
-	// ErrLocked: another Store has the directory open.
-	ErrLocked = errors.New("it is in use by another process")
-	// ErrWrongNetwork: a file was written for another Options.Network.
-	ErrWrongNetwork = errors.New("the file belongs to another network")
-	// ErrUnknownVersion: a file was written by an incompatible build.
-	ErrUnknownVersion = errors.New("unknown format version")
-	// ErrCorrupt: the manifest or the outbox is damaged.
-	ErrCorrupt = errors.New("corrupt data")
-	// ErrOutcomeUnknown: a replacement failed so late that after a restart the file
-	// may have either its previous or its new content.
-	ErrOutcomeUnknown = errors.New("the file may or may not have been replaced")
 	// ErrMalformedCursor: the text is not a cursor.
 	ErrMalformedCursor = errors.New("malformed cursor")
 	// ErrUnknownCursor: the cursor is from another log, or from a part of this one
@@ -73,7 +63,7 @@ type Options struct {
 	Logger *slog.Logger
 
 	// Tests replace the defaults of these fields.
-	files fileSystem
+	files diskio.FileSystem
 	// segmentSize is the size at which a segment is full.
 	segmentSize int64
 	// tailSize bounds the bytes of entries in memory, unless they are unsynced.
@@ -95,7 +85,7 @@ const (
 func (options *Options) applyDefaults() {
 	options.CommitInterval = cmp.Or(options.CommitInterval, 250*time.Millisecond)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.files = cmp.Or[fileSystem](options.files, osFileSystem{})
+	options.files = cmp.Or[diskio.FileSystem](options.files, diskio.OS{})
 	options.segmentSize = cmp.Or(options.segmentSize, maxSegmentSize)
 	if options.RetentionSize > 0 {
 		options.segmentSize = min(options.segmentSize, options.RetentionSize/retentionGranularity)
@@ -138,7 +128,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err := store.open(options); err != nil {
 		_ = store.database.close() // It has had no write.
 		if store.lock != nil {
-			closeQuietly(store.lock)
+			diskio.CloseQuietly(store.lock)
 		}
 		return nil, fmt.Errorf("open the data directory %s: %w", directory, err)
 	}
@@ -147,21 +137,21 @@ func Open(directory string, options Options) (*Store, error) {
 
 func (store *Store) open(options Options) (err error) {
 	files := options.files
-	if err := files.makeDirectory(store.directory); err != nil {
+	if err := files.MakeDirectory(store.directory); err != nil {
 		return err
 	}
-	if store.lock, err = files.lockFile(filepath.Join(store.directory, lockName)); err != nil {
+	if store.lock, err = files.LockFile(filepath.Join(store.directory, lockName)); err != nil {
 		return err
 	}
 	// A killed process may have left a partial outbox, or a rename that is not synced.
 	recoverReserve(files, filepath.Join(store.directory, outboxName))
-	if err := removeIfExists(files, filepath.Join(store.directory, outboxName+temporarySuffix)); err != nil {
+	if err := diskio.RemoveIfExists(files, filepath.Join(store.directory, outboxName+diskio.TemporarySuffix)); err != nil {
 		return err
 	}
 	if err := store.openLists(options); err != nil {
 		return err
 	}
-	if err := files.syncDirectory(store.directory); err != nil {
+	if err := files.SyncDirectory(store.directory); err != nil {
 		return err
 	}
 	store.syncExistingFiles(options)
@@ -172,7 +162,7 @@ func (store *Store) open(options Options) (err error) {
 	store.log, err = openLog(files, filepath.Join(store.directory, logDirectoryName), options)
 	store.frames = &FrameTable{log: store.log, path: filepath.Join(store.directory, frameTableName)}
 	store.frames.Reset()
-	_ = files.remove(store.frames.path) // A killed process may have left it.
+	_ = files.Remove(store.frames.path) // A killed process may have left it.
 	return err
 }
 
@@ -181,15 +171,15 @@ func (store *Store) open(options Options) (err error) {
 // start, because a full or partly damaged disk must not.
 func (store *Store) syncExistingFiles(options Options) {
 	paths, logDirectory := []string{filepath.Join(store.directory, outboxName), store.pins.path, store.watches.path}, filepath.Join(store.directory, logDirectoryName)
-	names, _ := options.files.listDirectory(logDirectory) // openLog creates it, or reports the error.
+	names, _ := options.files.ListDirectory(logDirectory) // openLog creates it, or reports the error.
 	for _, name := range names {
 		paths = append(paths, filepath.Join(logDirectory, name))
 	}
 	for _, path := range paths {
 		// Windows syncs only a file that is open for writing.
-		opened, err := options.files.openFile(path, os.O_RDWR, 0)
+		opened, err := options.files.OpenFile(path, os.O_RDWR, 0)
 		if err == nil {
-			err = errors.Join(opened.syncData(), opened.Close())
+			err = errors.Join(opened.SyncData(), opened.Close())
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			options.Logger.Warn("cannot sync an existing file", "file", filepath.Base(path), "error", err)
@@ -208,6 +198,9 @@ func (store *Store) Err() error {
 	defer store.log.mutex.Unlock()
 	return cmp.Or(store.log.getCommitErrorLocked(), store.log.maintenanceErr, store.log.archiverErr, store.database.getWriteError())
 }
+
+// ReadErr returns a recent failure to read the log, such as EIO, EMFILE or EACCES, or nil.
+func (store *Store) ReadErr() error { return store.log.files.GetRecentError() }
 
 // Close syncs everything and releases the directory. After an error, entries from
 // SyncedEnd on may be lost. Further calls do nothing.

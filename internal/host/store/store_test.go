@@ -18,6 +18,9 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 func requireError(t failer, actual, expected error) {
@@ -33,23 +36,23 @@ func TestOpenGuardsDirectory(t *testing.T) {
 	info, err := os.Stat(directory)
 	requireNoError(t, err)
 	if runtime.GOOS != "windows" {
-		requireEqual(t, "directory mode", info.Mode().Perm(), directoryMode)
+		requireEqual(t, "directory mode", info.Mode().Perm(), diskio.DirectoryMode)
 	}
 	_, err = Open(directory, Options{Network: testNetwork})
-	requireError(t, err, ErrLocked)
+	requireError(t, err, diskio.ErrLocked)
 	requireNoError(t, store.Close())
 
 	_, err = Open(directory, Options{Network: keys.NetworkID{2}})
-	requireError(t, err, ErrWrongNetwork)
+	requireError(t, err, diskformat.ErrWrongNetwork)
 	requireNoError(t, openStore(t, directory, Options{}).Close())
 }
 
 func TestInvalidCursorsAreRejected(t *testing.T) {
-	deleted := openStore(t, testDirectory, Options{files: newMemoryFileSystem()})
+	deleted := openStore(t, testDirectory, Options{files: disktest.NewFileSystem()})
 	foreign := deleted.EndCursor()
 	requireNoError(t, deleted.Close())
 
-	store := openStore(t, testDirectory, Options{files: newMemoryFileSystem()})
+	store := openStore(t, testDirectory, Options{files: disktest.NewFileSystem()})
 	own := store.EndCursor()
 	for text, expected := range map[string]error{
 		foreign: ErrUnknownCursor, "0": ErrMalformedCursor, own + "A": ErrMalformedCursor,
@@ -73,16 +76,16 @@ func TestEpochListIsBounded(t *testing.T) {
 
 func TestWaitForEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files})
-		files.failOperation(operationSync, syscall.EIO)
+		files.FailOperation(disktest.OperationSync, syscall.EIO)
 		appendMessages(store.Log(), 1, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		requireError(t, store.WaitForEntries(ctx, ""), context.DeadlineExceeded)
 		requireError(t, store.Err(), syscall.EIO)
 
-		files.setFault(nil)
+		files.SetFault(nil)
 		requireNoError(t, store.WaitForEntries(t.Context(), ""))
 		requireEqual(t, "SyncedEnd", store.Log().SyncedEnd(), 1)
 
@@ -96,12 +99,12 @@ func TestWaitForEntries(t *testing.T) {
 
 func TestSteadyLoadCostsOneCommitPerIntervalAndNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files})
 		log := store.Log()
 		appendMessages(log, 1, 1)
 		advanceTime(time.Second)
-		before := files.getCounts()
+		before := files.GetCounts()
 		for range 1000 {
 			appended := appendMessages(log, 1, 4096)[0]
 			log.SetProgress(&inbox.Progress{LogEnd: log.End()}, false)
@@ -110,14 +113,14 @@ func TestSteadyLoadCostsOneCommitPerIntervalAndNoRead(t *testing.T) {
 			readFingerprints(t, log, position-min(position, 400), make([]message.Fingerprint, 400))
 			advanceTime(5 * time.Millisecond)
 		}
-		after := files.getCounts()
-		requireEqual(t, "count of segment and index syncs in 5 s", after[operationSync]-before[operationSync], 2*21)
-		requireEqual(t, "read count", after[operationRead], before[operationRead])
+		after := files.GetCounts()
+		requireEqual(t, "count of segment and index syncs in 5 s", after[disktest.OperationSync]-before[disktest.OperationSync], 2*21)
+		requireEqual(t, "read count", after[disktest.OperationRead], before[disktest.OperationRead])
 
 		advanceTime(progressInterval)
-		idle := files.getCounts()
+		idle := files.GetCounts()
 		advanceTime(24 * time.Hour)
-		requireEqual(t, "an idle log does no I/O", maps.Equal(files.getCounts(), idle), true)
+		requireEqual(t, "an idle log does no I/O", maps.Equal(files.GetCounts(), idle), true)
 
 		killStore(t, store, files)
 		store = openStore(t, testDirectory, Options{files: files})
@@ -128,7 +131,7 @@ func TestSteadyLoadCostsOneCommitPerIntervalAndNoRead(t *testing.T) {
 
 func TestRetentionByAgeOnQuietLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files, RetentionAge: time.Hour})
 		log := store.Log()
 		var now clock.Network
@@ -150,19 +153,19 @@ func TestRetentionByAgeOnQuietLog(t *testing.T) {
 		requireEqual(t, "Start after 61 minutes", log.Start(), 5)
 		advanceClocks(30 * time.Minute)
 		requireEqual(t, "Start after 91 minutes", log.Start(), 10)
-		requireEqual(t, "segment count", len(files.findPaths(segmentSuffix)), 0)
+		requireEqual(t, "segment count", len(files.FindPaths(segmentSuffix)), 0)
 		requireKeys(t, log, messages)
 
 		log.ForgetHoursBefore(2)
 		synctest.Wait()
-		requireEqual(t, "key file count", len(files.findPaths(keyFileSuffix)), 0)
+		requireEqual(t, "key file count", len(files.FindPaths(keyFileSuffix)), 0)
 		requireNoError(t, store.Close())
 	})
 }
 
 func TestStepOfTheHostClockRemovesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		options := Options{files: newMemoryFileSystem(), RetentionAge: time.Hour}
+		options := Options{files: disktest.NewFileSystem(), RetentionAge: time.Hour}
 		for range 2 {
 			store := openStore(t, testDirectory, options)
 			appendMessages(store.Log(), 5, 100)
@@ -218,7 +221,7 @@ func TestConcurrentReadersNeitherSkipNorRepeat(t *testing.T) {
 func TestRetentionBySize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const retentionSize = 4 << 20
-		files := newMemoryFileSystem()
+		files := disktest.NewFileSystem()
 		store := openStore(t, testDirectory, Options{files: files, RetentionSize: retentionSize})
 		messages := appendMessages(store.Log(), 2000, 4096)
 		advanceTime(time.Second)
@@ -226,9 +229,9 @@ func TestRetentionBySize(t *testing.T) {
 		allowRetention(store.Log(), 0)
 		advanceTime(time.Second)
 		size := 0
-		for path, node := range files.clone().cached {
+		for path, node := range files.Clone().Cached {
 			if strings.HasSuffix(path, segmentSuffix) || strings.HasSuffix(path, indexSuffix) {
-				size += len(node.cached)
+				size += len(node.Cached)
 			}
 		}
 		if size > retentionSize || size < retentionSize*7/8 {

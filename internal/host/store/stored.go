@@ -5,6 +5,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskformat"
 )
 
 // These types fix the layout on disk of the core's types. The store converts between the
@@ -93,65 +94,65 @@ func appendProgress(output []byte, progress *inbox.Progress) []byte {
 	if stored.Head != nil {
 		head = stored.Head.Bytes()
 	}
-	output = appendList(appendList(appendValue(output, stored.LogEnd), stored.Epoch.Bytes()), head)
-	output = appendList(appendList(appendValue(output, stored.Unverified), stored.Done), stored.Gaps)
-	output = appendValue(appendValue(output, stored.CompleteUntil), stored.BarHour)
-	output = appendList(appendList(appendList(output, stored.OpenGaps), stored.EarlyKeys), stored.RetentionMarks)
-	output = appendValue(appendValue(appendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
-	output = appendValue(appendValue(appendList(appendList(output, migrated.ChannelGaps), migrated.Offered), migrated.IsMatched), stored.MayHaveSkips)
-	output = appendValue(output, stored.SkipEnd)
+	output = diskformat.AppendList(diskformat.AppendList(diskformat.AppendValue(output, stored.LogEnd), stored.Epoch.Bytes()), head)
+	output = diskformat.AppendList(diskformat.AppendList(diskformat.AppendValue(output, stored.Unverified), stored.Done), stored.Gaps)
+	output = diskformat.AppendValue(diskformat.AppendValue(output, stored.CompleteUntil), stored.BarHour)
+	output = diskformat.AppendList(diskformat.AppendList(diskformat.AppendList(output, stored.OpenGaps), stored.EarlyKeys), stored.RetentionMarks)
+	output = diskformat.AppendValue(diskformat.AppendValue(diskformat.AppendValue(output, migrated.LogEnd), migrated.CompleteUntil), migrated.MissedUntil)
+	output = diskformat.AppendValue(diskformat.AppendValue(diskformat.AppendList(diskformat.AppendList(output, migrated.ChannelGaps), migrated.Offered), migrated.IsMatched), stored.MayHaveSkips)
+	output = diskformat.AppendValue(output, stored.SkipEnd)
 	void := storedVoid(stored.Void)
-	output = appendValue(appendValue(appendBranch(appendList(output, void.Unlisted), void.Own), void.CompleteEnd), void.LogEnd)
-	output = appendList(appendValue(appendBranch(output, void.Loss), void.RecordedUntil), stored.EvictedKeys)
+	output = diskformat.AppendValue(diskformat.AppendValue(appendBranch(diskformat.AppendList(output, void.Unlisted), void.Own), void.CompleteEnd), void.LogEnd)
+	output = diskformat.AppendList(diskformat.AppendValue(appendBranch(output, void.Loss), void.RecordedUntil), stored.EvictedKeys)
 	forks := storedForks(stored.Forks)
-	output = appendList(appendList(output, forks.Skipped), forks.Resumptions)
-	output = appendValue(appendValue(appendValue(output, forks.Own), forks.Loss), forks.RecordedUntil)
-	return appendValue(appendList(output, stored.CatchUps), stored.RosterSerial)
+	output = diskformat.AppendList(diskformat.AppendList(output, forks.Skipped), forks.Resumptions)
+	output = diskformat.AppendValue(diskformat.AppendValue(diskformat.AppendValue(output, forks.Own), forks.Loss), forks.RecordedUntil)
+	return diskformat.AppendValue(diskformat.AppendList(output, stored.CatchUps), stored.RosterSerial)
 }
 
 func appendBranch(output []byte, branch chain.Branch) []byte {
-	return appendValue(appendList(output, branch.Epoch.Bytes()), branch.Head)
+	return diskformat.AppendValue(diskformat.AppendList(output, branch.Epoch.Bytes()), branch.Head)
 }
 
-func decodeBranch(input *decoder) chain.Branch {
-	return chain.Branch{Epoch: decodeOptional(input, chain.ParseTrustedEpoch), Head: decodeValue[chain.SignedHeader](input)}
+func decodeBranch(input *diskformat.Decoder) chain.Branch {
+	return chain.Branch{Epoch: decodeOptional(input, chain.ParseTrustedEpoch), Head: diskformat.DecodeValue[chain.SignedHeader](input)}
 }
 
 // decodeProgress takes the version of the manifest, which is at least 2.
-func decodeProgress(input *decoder, version uint32) *inbox.Progress {
+func decodeProgress(input *diskformat.Decoder, version uint32) *inbox.Progress {
 	progress := (*inbox.Progress)(&storedProgress{
-		decodeValue[inbox.Position](input), decodeOptional(input, chain.ParseTrustedEpoch), decodeOptional(input, chain.ParseCheckpoint),
-		decodeValue[chain.Range](input), decodeList[chain.Range](input), decodeList[chain.Range](input),
-		decodeValue[clock.Network](input), decodeValue[message.Hour](input),
-		decodeList[inbox.Gap](input), decodeList[inbox.EarlyKey](input), decodeList[inbox.RetentionMark](input),
+		diskformat.DecodeValue[inbox.Position](input), decodeOptional(input, chain.ParseTrustedEpoch), decodeOptional(input, chain.ParseCheckpoint),
+		diskformat.DecodeValue[chain.Range](input), diskformat.DecodeList[chain.Range](input), diskformat.DecodeList[chain.Range](input),
+		diskformat.DecodeValue[clock.Network](input), diskformat.DecodeValue[message.Hour](input),
+		diskformat.DecodeList[inbox.Gap](input), diskformat.DecodeList[inbox.EarlyKey](input), diskformat.DecodeList[inbox.RetentionMark](input),
 		inbox.Migrated(storedMigrated{
-			decodeValue[inbox.Position](input), decodeValue[clock.Network](input), decodeValue[clock.Network](input),
-			decodeList[inbox.Gap](input), decodeList[chain.Range](input), decodeValue[bool](input),
+			diskformat.DecodeValue[inbox.Position](input), diskformat.DecodeValue[clock.Network](input), diskformat.DecodeValue[clock.Network](input),
+			diskformat.DecodeList[inbox.Gap](input), diskformat.DecodeList[chain.Range](input), diskformat.DecodeValue[bool](input),
 		}),
-		decodeValue[bool](input), decodeValue[chain.Position](input),
+		diskformat.DecodeValue[bool](input), diskformat.DecodeValue[chain.Position](input),
 		inbox.Void(storedVoid{
-			decodeList[chain.Range](input), decodeBranch(input), decodeValue[chain.Position](input), decodeValue[inbox.Position](input),
-			decodeBranch(input), decodeValue[clock.Network](input),
+			diskformat.DecodeList[chain.Range](input), decodeBranch(input), diskformat.DecodeValue[chain.Position](input), diskformat.DecodeValue[inbox.Position](input),
+			decodeBranch(input), diskformat.DecodeValue[clock.Network](input),
 		}),
 		nil, inbox.Forks{}, nil, 0,
 	})
 	if version >= 3 {
-		progress.EvictedKeys = decodeList[chain.Range](input)
+		progress.EvictedKeys = diskformat.DecodeList[chain.Range](input)
 	}
 	if version >= 4 {
 		progress.Forks = inbox.Forks(storedForks{
-			decodeList[inbox.SkippedHead](input), decodeList[chain.SignedHeader](input),
-			decodeValue[chain.Conflict](input), decodeValue[chain.Conflict](input), decodeValue[clock.Network](input),
+			diskformat.DecodeList[inbox.SkippedHead](input), diskformat.DecodeList[chain.SignedHeader](input),
+			diskformat.DecodeValue[chain.Conflict](input), diskformat.DecodeValue[chain.Conflict](input), diskformat.DecodeValue[clock.Network](input),
 		})
-		progress.CatchUps, progress.RosterSerial = decodeList[inbox.CatchUp](input), decodeValue[uint64](input)
+		progress.CatchUps, progress.RosterSerial = diskformat.DecodeList[inbox.CatchUp](input), diskformat.DecodeValue[uint64](input)
 	}
 	return progress
 }
 
 // decodeOptional parses a list of bytes, and returns nil for an empty one.
-func decodeOptional[Value any](input *decoder, parse func([]byte) (*Value, error)) (value *Value) {
-	if encoded := decodeList[byte](input); len(encoded) > 0 {
-		value, input.err = parse(encoded)
+func decodeOptional[Value any](input *diskformat.Decoder, parse func([]byte) (*Value, error)) (value *Value) {
+	if encoded := diskformat.DecodeList[byte](input); len(encoded) > 0 {
+		value, input.Err = parse(encoded)
 	}
 	return value
 }

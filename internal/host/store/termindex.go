@@ -9,13 +9,15 @@ import (
 	"sync/atomic"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/postings"
 	"treecast/internal/host/query"
 )
 
 const (
 	termsSuffix         = ".terms"
-	termBlockHeaderSize = 2 + 2 + 4 + checksumSize
+	termBlockHeaderSize = 2 + 2 + 4 + diskformat.ChecksumSize
 )
 
 // termBlock locates the postings of consecutive positions in a segment's file of the search index.
@@ -38,7 +40,7 @@ func (block termBlock) getHeaderSeed(listed segment) uint32 {
 
 func (block termBlock) encodeHeader(listed segment) []byte {
 	header := byteOrder.AppendUint16(byteOrder.AppendUint16(nil, uint16(block.End-block.First)), uint16(block.pageCount))
-	return appendChecksum(byteOrder.AppendUint32(header, block.seed), 0, block.getHeaderSeed(listed))
+	return diskformat.AppendChecksum(byteOrder.AppendUint32(header, block.seed), 0, block.getHeaderSeed(listed))
 }
 
 // startTermBlock returns an empty block after blocks, which are those of listed.
@@ -70,15 +72,15 @@ func (index *termIndex) listBlocks(log *diskLog, listed segment) []termBlock {
 	if isLoaded {
 		return blocks
 	}
-	files, path := openFileCache{fileSystem: log.options.files}, log.getPath(listed.getName(termsSuffix))
-	defer files.closeFiles()
+	files, path := diskio.OpenFileCache{FileSystem: log.options.files}, log.getPath(listed.getName(termsSuffix))
+	defer files.CloseFiles()
 	for {
 		var header [termBlockHeaderSize]byte
 		block := startTermBlock(listed, blocks)
-		err := readRange(&files, path, block.offset-termBlockHeaderSize, header[:])
+		err := diskio.ReadRange(&files, path, block.offset-termBlockHeaderSize, header[:])
 		block.End += inbox.Position(byteOrder.Uint16(header[:]))
 		block.pageCount, block.seed = int(byteOrder.Uint16(header[2:])), byteOrder.Uint32(header[4:])
-		if _, isValid := verifyChecksum(header[:], block.getHeaderSeed(listed)); err != nil || !isValid ||
+		if _, isValid := diskformat.VerifyChecksum(header[:], block.getHeaderSeed(listed)); err != nil || !isValid ||
 			block.End == block.First || block.End > min(listed.getEnd(), block.First+postings.MaxDocumentCount) {
 			index.blocks[listed.First] = blocks
 			return blocks
@@ -117,7 +119,7 @@ type candidateFinder struct {
 	plan  *query.Plan
 	// segments is empty without a plan.
 	segments []segment
-	files    openFileCache
+	files    diskio.OpenFileCache
 	reader   postings.Reader
 	// candidates are those of block.
 	block      termBlock
@@ -125,7 +127,7 @@ type candidateFinder struct {
 }
 
 func (store *Store) newCandidateFinder(plan *query.Plan) *candidateFinder {
-	finder := &candidateFinder{store: store, plan: plan, files: openFileCache{fileSystem: store.log.options.files}}
+	finder := &candidateFinder{store: store, plan: plan, files: diskio.OpenFileCache{FileSystem: store.log.options.files}}
 	if plan != nil {
 		store.terms.searchCount.Add(1)
 		store.terms.searchSignal.send()
@@ -135,7 +137,7 @@ func (store *Store) newCandidateFinder(plan *query.Plan) *candidateFinder {
 }
 
 func (finder *candidateFinder) close() {
-	if finder.files.closeFiles(); finder.plan != nil {
+	if finder.files.CloseFiles(); finder.plan != nil {
 		finder.store.terms.searchCount.Add(-1)
 	}
 }
@@ -163,7 +165,7 @@ func (finder *candidateFinder) findCandidates(end inbox.Position) positionRange 
 // readBlock makes every position of an unreadable block a candidate.
 func (finder *candidateFinder) readBlock(listed segment, block termBlock) {
 	count := int(block.End - block.First)
-	opened, err := finder.files.openFile(finder.store.log.getPath(listed.getName(termsSuffix)), os.O_RDONLY, 0)
+	opened, err := finder.files.OpenFile(finder.store.log.getPath(listed.getName(termsSuffix)), os.O_RDONLY, 0)
 	if finder.block = block; err == nil {
 		finder.reader.OpenBlock(opened, block.offset, block.seed, block.pageCount)
 		finder.candidates = finder.plan.SelectCandidates(&finder.reader, count)

@@ -15,7 +15,9 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/query"
+	"treecast/internal/testutil/disktest"
 	"treecast/internal/testutil/texttest"
 )
 
@@ -24,7 +26,7 @@ type indexedStore struct {
 	*Store
 	t       *testing.T
 	random  *rand.Rand
-	files   *memoryFileSystem
+	files   *disktest.FileSystem
 	texts   [][]byte
 	cancel  context.CancelFunc
 	indexer sync.WaitGroup
@@ -34,7 +36,7 @@ var testCorpus = texttest.NewCorpus(3000)
 
 func runWithIndexedStore(t *testing.T, seed uint64, run func(*testing.T, *indexedStore)) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &indexedStore{t: t, random: rand.New(rand.NewPCG(seed, 1)), files: newMemoryFileSystem()}
+		store := &indexedStore{t: t, random: rand.New(rand.NewPCG(seed, 1)), files: disktest.NewFileSystem()}
 		store.startStore()
 		defer store.stopStore()
 		run(t, store)
@@ -55,7 +57,7 @@ func (store *indexedStore) stopStore() {
 	store.cancel()
 	store.indexer.Wait()
 	requireNoError(store.t, store.Close())
-	requireEqual(store.t, "open file count", store.files.openCount, 0)
+	requireEqual(store.t, "open file count", store.files.OpenCount, 0)
 }
 
 func (store *indexedStore) appendTexts(count int) {
@@ -142,30 +144,30 @@ func (store *indexedStore) requireIndexAfterASearch() {
 }
 
 func (store *indexedStore) damageIndex() {
-	paths := store.files.findPaths(termsSuffix)
+	paths := store.files.FindPaths(termsSuffix)
 	if slices.Sort(paths); len(paths) == 0 {
 		return
 	}
 	path := paths[store.random.IntN(len(paths))]
-	other, _ := readFile(store.files, paths[0])
-	store.files.modifyFile(path, func(data []byte) []byte {
+	other, _ := diskio.ReadFile(store.files, paths[0])
+	store.files.ModifyFile(path, func(data []byte) []byte {
 		offset := store.random.IntN(len(data) + 1)
 		zeroed := slices.Clone(data)
 		clear(zeroed[offset:min(offset+4096, len(data))])
 		return [][]byte{data[:offset], zeroed, other}[store.random.IntN(3)]
 	})
 	if store.random.IntN(4) == 0 {
-		requireNoError(store.t, store.files.remove(path))
+		requireNoError(store.t, store.files.Remove(path))
 	}
 }
 
 // restoreLog replaces all files but those of the search index by older copies.
 func (store *indexedStore) restoreLog() {
-	older := store.files.clone()
+	older := store.files.Clone()
 	store.appendTexts(700)
 	store.stopStore()
-	for _, path := range store.files.findPaths(termsSuffix) {
-		older.cached[path] = store.files.cached[path]
+	for _, path := range store.files.FindPaths(termsSuffix) {
+		older.Cached[path] = store.files.Cached[path]
 	}
 	store.files = older
 	store.startStore()
@@ -180,7 +182,7 @@ func TestIndexedSearchEqualsPlainScan(t *testing.T) {
 					switch store.random.IntN(5) {
 					case 0:
 						store.stopStore()
-						store.files.losePower(seed)
+						store.files.LosePower(seed)
 						store.startStore()
 					case 1:
 						allowRetention(store.Log(), 1)
@@ -200,20 +202,20 @@ func TestIndexedSearchEqualsPlainScan(t *testing.T) {
 func TestSearchIndexIsBuiltOnDemandRepairedAndRemovedByRetention(t *testing.T) {
 	runWithIndexedStore(t, 1, func(t *testing.T, store *indexedStore) {
 		store.appendTexts(5000)
-		requireEqual(t, "file count before a search", len(store.files.findPaths(termsSuffix)), 0)
+		requireEqual(t, "file count before a search", len(store.files.FindPaths(termsSuffix)), 0)
 		store.requireIndexAfterASearch()
-		for _, path := range store.files.findPaths(termsSuffix) {
-			store.files.modifyFile(path, func(data []byte) []byte { return data[:termBlockHeaderSize] })
+		for _, path := range store.files.FindPaths(termsSuffix) {
+			store.files.ModifyFile(path, func(data []byte) []byte { return data[:termBlockHeaderSize] })
 		}
 		store.requireIndexAfterASearch()
 		store.stopStore()
 		store.startStore()
 		store.appendTexts(2000)
 		requireEqual(t, "the index has grown after a restart", store.countTestedMessages() < searchBatchCount, true)
-		fileCount := len(store.files.findPaths(termsSuffix))
+		fileCount := len(store.files.FindPaths(termsSuffix))
 		allowRetention(store.Log(), 1)
 		advanceTime(time.Minute)
-		if count := len(store.files.findPaths(termsSuffix)); count >= fileCount || count > len(store.files.findPaths(segmentSuffix)) {
+		if count := len(store.files.FindPaths(termsSuffix)); count >= fileCount || count > len(store.files.FindPaths(segmentSuffix)) {
 			t.Errorf("retention leaves %d of %d files", count, fileCount)
 		}
 	})
@@ -223,9 +225,9 @@ func TestSearchIndexIsDeletedOnAFullDisk(t *testing.T) {
 	runWithIndexedStore(t, 1, func(t *testing.T, store *indexedStore) {
 		store.appendTexts(2000)
 		store.requireIndexAfterASearch()
-		indexPath := store.files.findPaths(termsSuffix)[0]
-		store.files.setFault(func(called operation, _ string) error {
-			if called == operationWrite && store.files.cached[indexPath] != nil {
+		indexPath := store.files.FindPaths(termsSuffix)[0]
+		store.files.SetFault(func(called disktest.Operation, _ string) error {
+			if called == disktest.OperationWrite && store.files.Cached[indexPath] != nil {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -234,6 +236,6 @@ func TestSearchIndexIsDeletedOnAFullDisk(t *testing.T) {
 		store.checkSearches(3)
 		advanceTime(time.Minute)
 		requireEqual(t, "synced end", store.Log().SyncedEnd(), store.Log().End())
-		requireEqual(t, "file count", len(store.files.findPaths(termsSuffix)), 0)
+		requireEqual(t, "file count", len(store.files.FindPaths(termsSuffix)), 0)
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/postings"
 	"treecast/internal/host/query"
 	"treecast/internal/host/wait"
@@ -49,7 +50,7 @@ func (store *Store) MaintainSearchIndex(ctx context.Context, listTexts TextListe
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		delay = retryInterval
 		// The next call repeats any other failed step. Searches scan meanwhile.
-		if err := store.extendSearchIndex(ctx, listTexts); isDiskFull(err) || isDiskFull(store.Err()) {
+		if err := store.extendSearchIndex(ctx, listTexts); diskio.IsDiskFull(err) || diskio.IsDiskFull(store.Err()) {
 			log.options.Logger.Warn("deleting the search index, because the disk is full", "error", store.deleteSearchIndex())
 			delay = indexRetryInterval
 		}
@@ -61,7 +62,7 @@ func (store *Store) deleteSearchIndex() (err error) {
 	defer store.terms.mutex.Unlock()
 	clear(store.terms.blocks)
 	for _, listed := range store.log.listSegments() {
-		err = errors.Join(err, removeIfExists(store.log.files, store.log.getPath(listed.getName(termsSuffix))))
+		err = errors.Join(err, diskio.RemoveIfExists(store.log.files, store.log.getPath(listed.getName(termsSuffix))))
 	}
 	return err
 }
@@ -116,7 +117,7 @@ func (indexer *termIndexer) writeBlock(listed segment, block *termBlock) error {
 	block.End, block.seed = indexer.addRecords(block.First, listed.getEnd()), rand.Uint32()
 	var encoded []byte
 	encoded, block.pageCount = indexer.builder.EncodeBlock(block.seed)
-	opened, err := log.options.files.openFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
+	opened, err := log.options.files.OpenFile(path, os.O_WRONLY|os.O_CREATE, diskio.FileMode)
 	if err != nil {
 		return err
 	}
@@ -124,7 +125,7 @@ func (indexer *termIndexer) writeBlock(listed segment, block *termBlock) error {
 		_, err = opened.WriteAt(block.encodeHeader(listed), block.offset-termBlockHeaderSize)
 	}
 	if err = errors.Join(err, opened.Close()); listed.First < log.Start() {
-		return errors.Join(errRemoved, removeIfExists(log.files, path))
+		return errors.Join(errRemoved, diskio.RemoveIfExists(log.files, path))
 	}
 	return err
 }
@@ -132,7 +133,7 @@ func (indexer *termIndexer) writeBlock(listed segment, block *termBlock) error {
 // addRecords fills the builder with positions from first on, and returns their end, which is at most limit.
 func (indexer *termIndexer) addRecords(first, limit inbox.Position) (end inbox.Position) {
 	builder, batch := &indexer.builder, &indexer.batch
-	defer batch.files.closeFiles()
+	defer batch.files.CloseFiles()
 	builder.Reset()
 	for end = first; end < limit && !builder.IsFull(); end = first + inbox.Position(builder.DocumentCount) {
 		if runtime.Gosched(); indexer.terms.searchCount.Load() > 0 {

@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
 )
 
 const (
-	verdictsName  = "verdicts"
-	verdictsMagic = "TCverdc\n"
+	verdictsName = "verdicts"
 	// verdictBlockSize is the number of positions in a verdictBlock.
 	verdictBlockSize = 64
 )
@@ -44,19 +45,19 @@ func (verdicts Verdicts) AddVerdict(position inbox.Position, isValid bool) {
 // WriteVerdicts deletes the blocks of verdicts that retention has removed, and stores the others. All positions must be synced.
 func (store *Store) WriteVerdicts(verdicts Verdicts) error {
 	log := store.log
-	start, body := log.Start(), appendList(nil, []byte(log.formatCursor(log.SyncedEnd())))
+	start, body := log.Start(), diskformat.AppendList(nil, []byte(log.formatCursor(log.SyncedEnd())))
 	maps.DeleteFunc(verdicts, func(first inbox.Position, _ verdictBlock) bool { return first+verdictBlockSize <= start })
 	for _, first := range slices.Sorted(maps.Keys(verdicts)) {
-		body = appendValue(appendValue(body, first), verdicts[first])
+		body = diskformat.AppendValue(diskformat.AppendValue(body, first), verdicts[first])
 	}
-	return replaceFile(log.files, filepath.Join(store.directory, verdictsName), encodeDocument(verdictsMagic, log.options.Network, body), fileMode)
+	return diskio.ReplaceFile(log.files, filepath.Join(store.directory, verdictsName), diskformat.EncodeDocument(verdictsFormat, log.options.Network, body), diskio.FileMode)
 }
 
 // ReadVerdicts returns an empty cache if the file is unreadable, or belongs to a log that was lost or rolled back.
 func (store *Store) ReadVerdicts() Verdicts {
 	// Each step fails if the previous one has.
-	data, _ := readFile(store.log.files, filepath.Join(store.directory, verdictsName))
-	body, _ := decodeDocument(verdictsMagic, store.log.options.Network, data)
+	data, _ := diskio.ReadFile(store.log.files, filepath.Join(store.directory, verdictsName))
+	body, _ := diskformat.DecodeDocument(verdictsFormat, store.log.options.Network, data)
 	verdicts, endCursor, err := decodeVerdicts(body)
 	if _, cursorErr := store.ResolveCursor(endCursor); err != nil || cursorErr != nil {
 		return Verdicts{}
@@ -65,11 +66,11 @@ func (store *Store) ReadVerdicts() Verdicts {
 }
 
 func decodeVerdicts(body []byte) (verdicts Verdicts, endCursor string, err error) {
-	input := &decoder{remaining: body}
-	verdicts, endCursor = Verdicts{}, string(decodeList[byte](input))
-	for len(input.remaining) > 0 && input.err == nil {
-		first := decodeValue[inbox.Position](input)
-		verdicts[first] = decodeValue[verdictBlock](input)
+	input := &diskformat.Decoder{Remaining: body}
+	verdicts, endCursor = Verdicts{}, string(diskformat.DecodeList[byte](input))
+	for len(input.Remaining) > 0 && input.Err == nil {
+		first := diskformat.DecodeValue[inbox.Position](input)
+		verdicts[first] = diskformat.DecodeValue[verdictBlock](input)
 	}
-	return verdicts, endCursor, input.finish()
+	return verdicts, endCursor, input.Finish()
 }

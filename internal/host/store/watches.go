@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"treecast/internal/format/keys"
+	"treecast/internal/host/diskformat"
 )
 
 // maxWatchCount bounds the work of counting the matches of one message.
@@ -24,12 +25,12 @@ type Watch struct {
 
 func newWatchFile(directory string, options Options) *listFile[Watch] {
 	return &listFile[Watch]{
-		path: filepath.Join(directory, "watches"), magic: "TCwatch\n", files: options.files, network: options.Network,
+		path: filepath.Join(directory, "watches"), format: watchesFormat, files: options.files, network: options.Network,
 		appendItem: func(output []byte, watch Watch) []byte {
-			return appendList(appendList(appendList(output, []byte(watch.Name)), []byte(watch.Query)), []byte(watch.SeenCursor))
+			return diskformat.AppendList(diskformat.AppendList(diskformat.AppendList(output, []byte(watch.Name)), []byte(watch.Query)), []byte(watch.SeenCursor))
 		},
-		decodeItem: func(input *decoder, _ keys.NetworkID) Watch {
-			return Watch{string(decodeList[byte](input)), string(decodeList[byte](input)), string(decodeList[byte](input))}
+		decodeItem: func(input *diskformat.Decoder, _ keys.NetworkID) Watch {
+			return Watch{string(diskformat.DecodeList[byte](input)), string(diskformat.DecodeList[byte](input)), string(diskformat.DecodeList[byte](input))}
 		},
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
-	"treecast/internal/host/store"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/wait"
 )
 
@@ -235,7 +235,7 @@ func (network *Network) PublishRoster(edit func(*roster.Parameters, []roster.Mem
 	network.CheckNoError(err)
 	signed, err := roster.Sign(operator, header, members)
 	network.CheckNoError(err)
-	network.CheckNoError(store.WriteFileAtomically(network.Nodes[0].Config.RosterFile, signed.Bytes(), 0o600))
+	network.CheckNoError(diskio.WriteFileAtomically(network.Nodes[0].Config.RosterFile, signed.Bytes(), 0o600))
 	for _, node := range network.Nodes.Filter((*Node).IsRunning) {
 		network.WaitUntil(SetupTimeout, node.Name+" has the new roster", func() bool { return node.GetStatus().RosterSerial == header.Serial })
 	}

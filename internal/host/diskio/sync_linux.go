@@ -1,4 +1,4 @@
-package store
+package diskio
 
 import (
 	"errors"
@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func (opened osFile) syncData() error {
+func (opened osFile) SyncData() error {
 	for {
 		err := syscall.Fdatasync(int(opened.Fd()))
 		if err == nil {

@@ -1,4 +1,4 @@
-package store
+package diskio
 
 import (
 	"errors"
@@ -11,12 +11,12 @@ import (
 
 // syncRecorder records the names that each directory had at its latest sync.
 type syncRecorder struct {
-	osFileSystem
+	OS
 	namesByDirectory map[string][]string
 }
 
-func (recorder syncRecorder) syncDirectory(path string) (err error) {
-	recorder.namesByDirectory[path], err = recorder.listDirectory(path)
+func (recorder syncRecorder) SyncDirectory(path string) (err error) {
+	recorder.namesByDirectory[path], err = recorder.ListDirectory(path)
 	return err
 }
 
@@ -25,7 +25,7 @@ func TestNewDirectoriesAndRenamesAreSynced(t *testing.T) {
 	directory := filepath.Join(root, "outer", "inner")
 	oldPath, newPath := filepath.Join(directory, "old"), filepath.Join(directory, "new")
 	err := errors.Join(
-		createDirectory(recorder, directory), os.WriteFile(oldPath, nil, fileMode), renameFile(recorder, oldPath, newPath))
+		createDirectory(recorder, directory), os.WriteFile(oldPath, nil, FileMode), renameFile(recorder, oldPath, newPath))
 	expected := map[string][]string{root: {"outer"}, filepath.Dir(directory): {"inner"}, directory: {"new"}}
 	if err != nil || !maps.EqualFunc(recorder.namesByDirectory, expected, slices.Equal) {
 		t.Errorf("the synced names are %q, with error %v; expected %q", recorder.namesByDirectory, err, expected)

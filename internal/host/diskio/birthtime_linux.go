@@ -1,4 +1,4 @@
-package store
+package diskio
 
 import (
 	"time"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readBirthTime returns when the file at path was created, in Unix nanoseconds, or 0 if that is unknown.
-func readBirthTime(path string) int64 {
+// ReadBirthTime returns when the file at path was created, in Unix nanoseconds, or 0 if that is unknown.
+func ReadBirthTime(path string) int64 {
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return 0

@@ -1,4 +1,4 @@
-package store
+package diskio
 
 import (
 	"errors"
@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-func (osFileSystem) rename(oldPath, newPath string) error {
+// Rename implements FileSystem.
+func (OS) Rename(oldPath, newPath string) error {
 	from, fromErr := windows.UTF16PtrFromString(oldPath)
 	to, toErr := windows.UTF16PtrFromString(newPath)
 	err := errors.Join(fromErr, toErr)
@@ -35,17 +36,18 @@ func moveFile(from, to *uint16) error {
 	}
 }
 
-// syncDirectory has nothing to do: Windows has no such call, and rename writes through.
-func (osFileSystem) syncDirectory(string) error { return nil }
+// SyncDirectory has nothing to do: Windows has no such call, and rename writes through.
+func (OS) SyncDirectory(string) error { return nil }
 
-func (osFileSystem) lockFile(path string) (io.Closer, error) {
-	opened, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
+// LockFile implements FileSystem.
+func (OS) LockFile(path string) (io.Closer, error) {
+	opened, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, FileMode)
 	if err != nil {
 		return nil, err
 	}
 	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
 	if err := windows.LockFileEx(windows.Handle(opened.Fd()), flags, 0, 1, 0, new(windows.Overlapped)); err != nil {
-		closeQuietly(opened)
+		CloseQuietly(opened)
 		if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
 			return nil, ErrLocked
 		}
@@ -58,12 +60,13 @@ func isAnyError(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
-// isEIO includes the errors by which Windows reports what is EIO elsewhere.
-func isEIO(err error) bool {
+// IsEIO includes the errors by which Windows reports what is EIO elsewhere.
+func IsEIO(err error) bool {
 	return isAnyError(err, syscall.EIO, windows.ERROR_CRC, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_READ_FAULT,
 		windows.ERROR_IO_DEVICE, windows.ERROR_FILE_CORRUPT, windows.ERROR_DEVICE_HARDWARE_ERROR)
 }
 
-func isDiskFull(err error) bool {
+// IsDiskFull reports whether err is a lack of space or quota.
+func IsDiskFull(err error) bool {
 	return isAnyError(err, syscall.ENOSPC, windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL)
 }

@@ -1,12 +1,12 @@
-package store
+package diskio
 
 import (
 	"os"
 	"syscall"
 )
 
-// readBirthTime returns when the file at path was created, in Unix nanoseconds, or 0 if that is unknown.
-func readBirthTime(path string) int64 {
+// ReadBirthTime returns when the file at path was created, in Unix nanoseconds, or 0 if that is unknown.
+func ReadBirthTime(path string) int64 {
 	if info, err := os.Stat(path); err == nil {
 		if status, isNative := info.Sys().(*syscall.Win32FileAttributeData); isNative {
 			return status.CreationTime.Nanoseconds()

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package diskio
+
+func (opened osFile) SyncData() error { return opened.Sync() }
