@@ -34,6 +34,10 @@ type Status struct {
 	// because it was offline. It still sends and receives.
 	ExcludedShare float64 `json:"excluded_share"`
 	IsLeftOut     bool    `json:"is_left_out"`
+	// SlotExtensionSeconds is the time that the monitor adds to each hop of a tree because of delays.
+	SlotExtensionSeconds float64 `json:"slot_extension_s"`
+	// SchedulingDelaySeconds is how late this host runs the node's timers, at the 97th percentile.
+	SchedulingDelaySeconds float64 `json:"scheduling_delay_s"`
 	// TreeRate is the factor by which the operator has multiplied this desk's trees per round.
 	TreeRate int `json:"tree_rate"`
 	// HopSuccess is the estimated share of cells that survive one hop, and

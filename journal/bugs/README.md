@@ -330,7 +330,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A late acceptance awaited a fresh checkpoint](late-acceptance-awaits-a-fresh-head.md)
 - [A minority reports an acceptance long after the cut](late-acceptance-in-a-minority.md)
 - [Partly open: colluders could test a suspect by delaying its acceptance](late-acceptance-tests-suspect.md)
-- [Open: tips take minutes while congestion makes many cells late](late-cells-stall-trees.md)
+- [Tips took minutes while congestion made many cells late](late-cells-stall-trees.md)
 - [Undo restored a sent tip after a late confirmation](late-confirmation-keeps-undo-history.md)
 - [Accepted tips arrived late after all clocks had stepped back](late-delivery-after-a-step-back.md)
 - [An epoch that arrived after the history voided accepted tips without a gap](late-epoch-voids-accepted-tips.md)

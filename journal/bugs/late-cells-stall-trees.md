@@ -1,4 +1,4 @@
-# Open: tips take minutes while congestion makes many cells late
+# Tips took minutes while congestion made many cells late
 
 **Found by** runs on overloaded real hosts, with [8,000 nodes](../host-capacity.md) and with [50,000](../where-the-time-goes.md#the-hard-case-200-nodes-per-host).
 
@@ -19,4 +19,6 @@
 | Answer busy while hop success is low | Not built. Colluders that drop, or a corrupt monitor, could then make every desk refuse. A refused tip also arrives no sooner than a stored one |
 | Longer slots and a longer `guard_ms` | The operator can set them, and every tip is then slower. [They did not help a full host](../real-machine-scale.md#what-did-not-help-a-full-host) |
 
-Expected failure: `TestCongestionDelaysNoTip`. `TestDroppersDelayNoTipUnderAnHonestMonitor` is the same run without the jitter.
+**Fix.** [Elastic slots](../../docs/monitor.md#elastic-slots).
+
+Test: `TestCongestionDelaysNoTip`, which was an expected failure. `TestDroppersDelayNoTipUnderAnHonestMonitor` is the same run without the jitter.

@@ -7,6 +7,7 @@ import (
 	"time"
 	"weak"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -15,7 +16,7 @@ import (
 
 func TestEndedProbeIsFreedAlthoughAnOpenOneSharesItsDuty(t *testing.T) {
 	const round = 1000
-	monitor := New(Config{Roster: rostertest.NewNetwork(t, 1000, nil).Roster, Random: rand.NewChaCha8([32]byte{})}, 0)
+	monitor := New(Config{Availability: &availability.Tracker{}, Roster: rostertest.NewNetwork(t, 1000, nil).Roster, Random: rand.NewChaCha8([32]byte{})}, 0)
 	monitor.addProbe(1, &wire.PathOrder{Round: round, Path: []roster.Index{2, 3}})
 	ended := weak.Make(&monitor.cohorts[0].probes[0].path[0])
 	monitor.addProbe(1, &wire.PathOrder{Round: round, Path: []roster.Index{2, 4}})

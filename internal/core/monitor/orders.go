@@ -35,7 +35,7 @@ const (
 // orderProbes orders the probes of the time elapsed. Members that are not relays get no
 // orders: no probe would judge them, so they could frame relays at no cost.
 func (monitor *Monitor) orderProbes(now clock.Instant, elapsed time.Duration) {
-	round := monitor.schedule.GetRound(now.Network.Add(transitTimeout)) + 1
+	round := monitor.schedule.GetRound(now.Network.Add(monitor.getTransitTimeout(now.Network))) + 1
 	if !monitor.hasIssued && monitor.inherited == nil || !monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(round), round) {
 		return
 	}

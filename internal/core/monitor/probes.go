@@ -13,8 +13,8 @@ import (
 	"treecast/internal/format/wire"
 )
 
-// transitTimeout covers the way of an order or a report, and the error of network time.
-const transitTimeout = 300 * time.Millisecond
+// minTransitTimeout covers the way of an order or a report and the error of network time, unless slots are extended.
+const minTransitTimeout = 300 * time.Millisecond
 
 // classCount bounds hop.getClass.
 const classCount = 2 * shape.MaxLayerCount
@@ -135,7 +135,7 @@ func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete
 	for ; open.judgedLayerCount < parameters.Fanout.LayerCount(); open.judgedLayerCount++ {
 		lastLayer := min(open.judgedLayerCount+2, parameters.Fanout.LayerCount())
 		round, _ := open.timing.GetRound(lastLayer, parameters.GetDelayLayer())
-		if now.Network < monitor.schedule.GetSlot(round, lastLayer).End.Add(transitTimeout+monitor.reportDelay) {
+		if now.Network < monitor.schedule.GetSlot(round, lastLayer).End.Add(monitor.getTransitTimeout(now.Network)+monitor.reportDelay) {
 			return false
 		}
 		for _, judged := range open.probes {

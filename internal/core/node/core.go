@@ -167,8 +167,11 @@ type Status struct {
 	HasBitmap bool
 	// BitmapSigner has signed the bitmap in use, if there is one.
 	BitmapSigner roster.Index
-	// AuditLevel is that of the bitmap in use.
-	AuditLevel availability.AuditLevel
+	// AuditLevel and SlotExtension are those of the bitmap in use.
+	AuditLevel    availability.AuditLevel
+	SlotExtension time.Duration
+	// Delays is what this node reports to the monitor.
+	Delays wire.Delays
 	// Absence holds the relays that senders leave out. ExcludedShare is the share of all
 	// relays that are in it because they failed the directory's path probes.
 	Absence       schedule.Absence

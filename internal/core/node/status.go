@@ -51,14 +51,14 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		HasMajority: node.prober.HasMajority(), IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
-		PendingCount: node.outbox.CountPending(), Counters: node.counters,
+		PendingCount: node.outbox.CountPending(), Delays: node.prober.GetDelays(), Counters: node.counters,
 	}
 	status.IsActivationUnconfirmed = node.isActivationUnconfirmed
 	status.KnownRosterSerial, status.TreeRate = node.rosters.GetKnownSerial(), node.roster.GetTreeRate(status.Self)
 	status.NeighborRosterSerial, status.NeighborRosterHolderCount = node.gossip.GetNeighborRosterSerial()
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()
 	if bitmap := node.availability.GetActive(node.now.Network); bitmap != nil {
-		status.BitmapSigner, status.AuditLevel = bitmap.Signer(), bitmap.AuditLevel()
+		status.BitmapSigner, status.AuditLevel, status.SlotExtension = bitmap.Signer(), bitmap.AuditLevel(), bitmap.SlotExtension()
 		status.Absence, status.ExcludedShare = bitmap.Absence(), min(float64(bitmap.ExcludedCount())/float64(node.roster.RelayCount()), 1)
 	}
 	warn := func(applies bool, code, message string) {

@@ -63,6 +63,8 @@ func appendStatusMetrics(buffer []byte, health Status) []byte {
 		{"inbound_links", "Gossip links that other members opened.", float64(status.InboundLinkCount)},
 		{"reachable_ratio", "Share of recent probes that were answered.", status.ReachableShare},
 		{"excluded_ratio", "Share of relays left out for dropping path probes.", status.ExcludedShare},
+		{"slot_extension_seconds", "Time that the monitor has added to each slot because of delays.", status.SlotExtensionSeconds},
+		{"scheduling_delay_seconds", "Delay with which this host runs the node's latest timers, at the 97th percentile.", status.SchedulingDelaySeconds},
 		{"hop_success_ratio", "Estimated share of cells that survive one hop.", status.HopSuccess},
 		{"burst_size", "Attempts per burst at the current hop success.", float64(status.BurstSize)},
 		{"network_broadcasts_per_second", "Recent broadcast rate of the whole network.", status.BroadcastRate},

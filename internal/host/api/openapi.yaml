@@ -618,6 +618,8 @@ components:
         reachable_share: {type: number, description: The share of recent probes that relays answered.}
         has_availability_bitmap: {type: boolean, description: Whether the monitor's list of available relays is fresh.}
         excluded_share: {type: number, description: The share of relays that are excluded for dropping cells.}
+        slot_extension_s: {type: number, description: The time that the monitor adds to each hop of a tree because of delays.}
+        scheduling_delay_s: {type: number, description: 'How late this host runs the timers of the node, at the 97th percentile.'}
         is_left_out: {type: boolean, description: Whether senders avoid this relay.}
         tree_rate: {type: integer, description: The operator's factor for this desk's trees per round.}
         hop_success: {type: number, description: The share of cells that survive a hop.}

@@ -47,6 +47,8 @@ func omitChannelCheck(status Status) Status {
 func convertStatus(status Status) client.Status {
 	head := &status.Chain.Head
 	converted := client.Status{
+		SlotExtensionSeconds: status.SlotExtension.Seconds(), SchedulingDelaySeconds: status.Delays.Scheduling.Duration().Seconds(),
+
 		IsReady:              status.IsReady && status.StoreError == nil,
 		IsCatchingUp:         status.IsCatchingUp,
 		Warnings:             []client.Warning{},

@@ -76,10 +76,12 @@ func TestDroppersDelayNoTipWithoutAMonitor(t *testing.T) {
 		checkLatencyAmongDroppers(t, "no_directory = true\n"+`adversary = {share = 0.2, behavior = "drop"}`))
 }
 
-// With this jitter, a quarter of the cells arrive after their slot.
+// With this jitter, a quarter of the cells would arrive after a slot that is not extended.
 func TestCongestionDelaysNoTip(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "late-cells-stall-trees", checkLatency(t, `
+	if err := checkLatency(t, `
 		adversary = {share = 0.2, behavior = "drop"}
-		network = {round_trip_ms = [30, 160], jitter_ms = 180}`))
+		network = {round_trip_ms = [30, 160], jitter_ms = 180}`); err != nil {
+		t.Error(err)
+	}
 }
