@@ -127,7 +127,7 @@ func (monitor *Monitor) samplePath(now clock.Local, order *wire.PathOrder, emitt
 		if delay > 0 {
 			group, _ = monitor.schedule.GetDelayedGroup(round, int(delay), parent)
 		}
-		relay := monitor.schedule.GetPoolMember(round, layer, group.Start+monitor.random.IntN(group.Size))
+		relay := monitor.schedule.GetPoolMember(round, layer, group.GetOffset(monitor.random.IntN(group.Size)))
 		record := &monitor.standings[relay]
 		if relay == emitter || relay == parent || monitor.isOffline(now, relay) || record.isOutOfPools() &&
 			(hasProbation || !record.hasServedTerm(now) || monitor.random.Float64() >= probationProbability) {

@@ -38,5 +38,5 @@ func (node *Node) estimateArrivalProbability(hopSuccess float64) float64 {
 	if node.availability.GetActive(node.now.Network) != nil {
 		floor = minArrivalProbabilityWithBitmap
 	}
-	return max(node.roster.Parameters.Fanout.PathProbability(hopSuccess), floor)
+	return max(node.roster.Parameters.ComputeTreeSuccess(hopSuccess), floor)
 }

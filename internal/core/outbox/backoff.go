@@ -27,7 +27,7 @@ const (
 // windows if isMerged, amounts to.
 func computeSeriesShare(parameters roster.Parameters, attemptCount int, isMerged bool) float64 {
 	hopSuccess := 1 - parameters.FaultBound
-	success := parameters.Fanout.PathProbability(hopSuccess)
+	success := parameters.ComputeTreeSuccess(hopSuccess)
 	if isMerged {
 		success = computeWindowSuccess(parameters, hopSuccess)
 	}
@@ -50,7 +50,7 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 		return
 	}
 	count := outbox.conditions.ArrivalProbability
-	if outbox.needsMerge(sent) {
+	if outbox.needsMerge(sent) && !outbox.Roster.Parameters.HasDecoys() {
 		count *= float64(outbox.Roster.Parameters.GetMaxCopyCount())
 	}
 	count *= float64(sent.burst.size)

@@ -21,7 +21,7 @@ const maxHopSuccess = 0.98
 // ComputeBurstSize returns the least number of attempts that meets the target when
 // each hop succeeds with probability hopSuccess, up to max_burst_size.
 func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
-	attemptFailure := 1 - parameters.Fanout.PathProbability(min(hopSuccess, maxHopSuccess))
+	attemptFailure := 1 - parameters.ComputeTreeSuccess(min(hopSuccess, maxHopSuccess))
 	size := 1
 	for size < int(parameters.MaxBurstSize) && math.Pow(attemptFailure, float64(size)) > TargetBurstFailure {
 		size++
@@ -31,6 +31,9 @@ func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
 
 // computeWindowSuccess returns the probability that a window with the fewest copies is released.
 func computeWindowSuccess(parameters roster.Parameters, hopSuccess float64) float64 {
+	if parameters.HasDecoys() {
+		return parameters.ComputeTreeSuccess(hopSuccess)
+	}
 	stemLength := parameters.MergeLayer - 1
 	stemFailure := 1 - parameters.Fanout[:stemLength].PathProbability(hopSuccess)
 	mergeProbability := 1 - math.Pow(stemFailure, float64(parameters.GetMinCopyCount()))

@@ -46,7 +46,7 @@ type replayHistory struct {
 }
 
 func (history *replayHistory) recordClosedBatch(closed *batch) {
-	for id := range closed.headerIDs {
+	for id := range closed.indexByHeader {
 		history.untaken = append(history.untaken, getHeaderPrefix(id))
 	}
 }

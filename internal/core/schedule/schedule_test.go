@@ -143,7 +143,7 @@ func TestAbsenceLimitFollowsTheShareOfRelays(t *testing.T) {
 	for _, test := range []struct {
 		relayCount, absentCount int
 		isAvoided               bool
-	}{{2000, 700, true}, {2000, 1000, false}, {1000, 500, true}, {1000, 530, false}} {
+	}{{2000, 700, true}, {2000, 1100, false}, {1000, 500, true}, {1000, 530, false}} {
 		duties := newSchedule(t, 2000, test.relayCount, 1, 2)
 		absence := newAbsence(2000, func(member roster.Index) bool { return int(member) < test.absentCount })
 		if share := duties.GetEligibleShare(firstRound, 1, schedule.Group{Size: duties.GetPoolSize(1)}, absence); share < 1 != test.isAvoided {
@@ -178,14 +178,14 @@ func TestEligibleShareIsExactAcrossBitmapsAndEpochs(t *testing.T) {
 	}
 }
 
-func TestBitmapThatEmptiesOnePoolIsIgnoredThere(t *testing.T) {
+func TestBitmapThatEmptiesOnePoolRemovesOnlyAPlausibleShare(t *testing.T) {
 	duties := newSchedule(t, 3000, 3000, 64, 2)
 	absence := newAbsence(3000, func(member roster.Index) bool {
 		return member%5 != 0 && duties.IsOnDuty(member, firstRound, 1) || member%10 == 1
 	})
 	pool := schedule.Group{Size: duties.GetPoolSize(1)}
-	if first, second := duties.GetEligibleShare(firstRound, 1, pool, absence), duties.GetEligibleShare(firstRound, 2, pool, absence); first != 1 || second == 1 {
-		t.Errorf("eligible shares are %v and %v; expected the bitmap to apply only to the second pool", first, second)
+	if first, second := duties.GetEligibleShare(firstRound, 1, pool, absence), duties.GetEligibleShare(firstRound, 2, pool, absence); first < 0.52 || first > 0.54 || second > 0.95 {
+		t.Errorf("eligible shares are %v and %v; expected 0.53, which is 2.5 deviations beyond the fault bound, and 0.9", first, second)
 	}
 }
 

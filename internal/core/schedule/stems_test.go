@@ -30,8 +30,8 @@ func TestStemsOfAnyDelayLeadToTheMergeRelay(t *testing.T) {
 		round, delay := firstRound+uint64(sender/10), int(sender%10*(1+sender%3/2*2))
 		sampler := duties.NewSampler(random, round, sender, absence)
 		later := sampler.NewLaterSampler(round + uint64(delay))
-		mergeRelay := later.SampleMergeRelay()
-		path := append(sampler.SampleStem(sampler.SampleChildren(1, sender)[0], later, mergeRelay), mergeRelay)
+		mergeRelay := later.SampleMergeRelays()[0]
+		path := append(sampler.SampleDelayedStem(sampler.SampleChildren(1, sender)[0], later, mergeRelay), mergeRelay)
 		parent := sender
 		for index, relay := range path {
 			edgeDelay := 0

@@ -28,18 +28,23 @@ const (
 // fixture has a Codec for each member. Member 0 sends, and the children of a node
 // are the members that follow it.
 type fixture struct {
-	fanout  shape.Fanout
-	network keys.NetworkID
-	codecs  []*onion.Codec
+	fanout     shape.Fanout
+	parameters roster.Parameters
+	network    keys.NetworkID
+	codecs     []*onion.Codec
 }
 
 func newFixture(t testing.TB, fanout shape.Fanout, editMembers func([]roster.Member)) fixture {
-	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
+	return newEditedFixture(t, func(parameters *roster.Parameters, members []roster.Member) {
 		if parameters.Fanout = fanout; editMembers != nil {
 			editMembers(members)
 		}
 	})
-	created := fixture{fanout: fanout, network: network.Roster.NetworkID()}
+}
+
+func newEditedFixture(t testing.TB, edit func(*roster.Parameters, []roster.Member)) fixture {
+	network := rostertest.NewNetwork(t, memberCount, edit)
+	created := fixture{fanout: network.Roster.Parameters.Fanout, parameters: network.Roster.Parameters, network: network.Roster.NetworkID()}
 	for _, private := range network.Keys {
 		created.codecs = append(created.codecs, onion.NewCodec(network.Roster, onion.NewHeaderCipher(network.Roster, private.Onion)))
 	}
@@ -78,7 +83,7 @@ func TestEveryLeafReceivesTheContentAndSizeDependsOnlyOnTheLayer(t *testing.T) {
 			for _, sent := range cells {
 				cell := sent.Packet.Cell
 				peeled, err := f.codecs[sent.To].Peel(cell)
-				if err != nil || cell.Round != round || int(cell.Layer) != layer || len(cell.Header) != onion.GetHeaderSize(f.fanout, layer) {
+				if err != nil || cell.Round != round || int(cell.Layer) != layer || len(cell.Header) != onion.GetHeaderSize(f.parameters, layer) {
 					property.Fatalf("layer %d: cell of round %d and layer %d with %d header bytes: %v", layer, cell.Round, cell.Layer, len(cell.Header), err)
 				}
 				if isLeaf := layer == f.fanout.LayerCount(); isLeaf && !bytes.Equal(peeled.Content, expected) || !isLeaf && peeled.Content != nil {
@@ -144,14 +149,14 @@ func (identityCipher) Open(_, sealed []byte) ([]byte, error) {
 }
 
 func FuzzPeel(f *testing.F) {
-	fanout := shape.Fanout{1, 2, 1}
-	members := rostertest.NewNetwork(f, memberCount, func(parameters *roster.Parameters, _ []roster.Member) { parameters.Fanout = fanout }).Roster
+	members := rostertest.NewNetwork(f, memberCount, setPairTree).Roster
+	parameters, fanout := members.Parameters, pairFanout
 	codec := onion.NewCodec(members, identityCipher{})
 	for layer := range fanout.LayerCount() + 1 {
-		f.Add(uint8(layer), make([]byte, onion.GetHeaderSize(fanout, layer)), []byte{0x66, 0xe9})
-		f.Add(uint8(layer+1), make([]byte, onion.GetHeaderSize(fanout, layer)), []byte{})
+		f.Add(uint8(layer), make([]byte, onion.GetHeaderSize(parameters, layer)), []byte{0x66, 0xe9})
+		f.Add(uint8(layer+1), make([]byte, onion.GetHeaderSize(parameters, layer)), []byte{})
 	}
-	f.Add(uint8(3), make([]byte, onion.GetHeaderSize(fanout, 3)), []byte{})
+	f.Add(uint8(6), make([]byte, onion.GetHeaderSize(parameters, 6)), []byte{})
 	f.Fuzz(func(t *testing.T, layer uint8, header, bodyPrefix []byte) {
 		body := make([]byte, wire.CellBodySize)
 		copy(body, bodyPrefix)
@@ -159,11 +164,11 @@ func FuzzPeel(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if len(peeled.Children) != fanout.ChildCount(int(layer)) || len(peeled.Content) > message.MaxEncodedSize {
+		if len(peeled.Children) > fanout.ChildCount(int(layer))*parameters.CountTwins(int(layer)+1) || len(peeled.Content) > message.MaxEncodedSize {
 			t.Errorf("layer %d has %d children and %d bytes of content", layer, len(peeled.Children), len(peeled.Content))
 		}
 		for _, child := range peeled.Children {
-			if cell := child.Packet.Cell; len(cell.Header) != onion.GetHeaderSize(fanout, int(layer)+1) || len(cell.Body) != wire.CellBodySize {
+			if cell := child.Packet.Cell; len(cell.Header) != onion.GetHeaderSize(parameters, int(layer)+1) || len(cell.Body) != wire.CellBodySize {
 				t.Errorf("a child has %d header bytes and %d body bytes", len(cell.Header), len(cell.Body))
 			}
 		}
@@ -172,7 +177,7 @@ func FuzzPeel(f *testing.F) {
 
 func TestPathProbeFollowsItsOrderAndLooksLikeCover(t *testing.T) {
 	f := newFixture(t, shape.Fanout{1, 1, 2}, nil)
-	order := &wire.PathOrder{Round: round, Seed: [16]byte{1}, Path: []roster.Index{3, 2, 1}}
+	order := &wire.PathOrder{Round: round, Seed: [16]byte{1}, Path: []roster.Index{3, 0, 2}}
 	next, cover := f.codecs[0].BuildPathProbe(rand.NewChaCha8([32]byte{}), order, f.listChildren), f.buildTree(nil)[0]
 	if next.To != 3 || next.Packet.Size() != cover.Packet.Size() {
 		t.Fatalf("the probe goes to %d and has %d bytes; expected 3 and %d", next.To, next.Packet.Size(), cover.Packet.Size())

@@ -109,7 +109,7 @@ func (behavior *auditFlooder) listTargets(layer int, parent roster.Index) []rost
 	adversary, key := behavior.colluder.Adversary, poolGroup{layer, group}
 	if behavior.targets[key] == nil {
 		for offset := range group.Size {
-			child := behavior.duties.GetPoolMember(behavior.floodedRound, layer, group.Start+offset)
+			child := behavior.duties.GetPoolMember(behavior.floodedRound, layer, group.GetOffset(offset))
 			if !adversary.IsColluder[child] && (layer != auditedLayer || adversary.isVictim(child, adversary.Settings.DirectoryVictimShare)) {
 				behavior.targets[key] = append(behavior.targets[key], child)
 			}

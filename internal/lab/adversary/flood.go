@@ -58,7 +58,7 @@ func (behavior *flooder) NextTick() clock.Local { return behavior.cells.getNextD
 func (behavior *flooder) floodGroup(now clock.Local, round uint64, layer int) {
 	group, isOnDuty := behavior.duties.GetChildGroup(round, layer, behavior.colluder.Node.Self)
 	for offset := 0; isOnDuty && offset < group.Size; offset++ {
-		target := behavior.duties.GetPoolMember(round, layer, group.Start+offset)
+		target := behavior.duties.GetPoolMember(round, layer, group.GetOffset(offset))
 		if behavior.colluder.Adversary.IsColluder[target] {
 			continue
 		}

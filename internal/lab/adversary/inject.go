@@ -89,7 +89,7 @@ func injectTrees(behavior *injector) Behavior {
 		sampler := duties.NewSampler(behavior.colluder.Random, round, config.Self, nil)
 		group, _ := duties.GetChildGroup(round, 1, config.Self)
 		for index := range min(count, group.Size*cellsPerRelay) {
-			firstHop := duties.GetPoolMember(round, 1, group.Start+index%group.Size)
+			firstHop := duties.GetPoolMember(round, 1, group.GetOffset(index%group.Size))
 			if firstHop == config.Self {
 				continue
 			}

@@ -35,7 +35,7 @@ func roundUpToStep(milliseconds float64) uint32 {
 // including parity datagrams.
 func computeCellBits(parameters roster.Parameters, layer int) float64 {
 	prefixBytes := wire.Packet{Cell: &wire.Cell{}}.Size()
-	cellBytes := prefixBytes + onion.GetHeaderSize(parameters.Fanout, layer) + wire.CellBodySize
+	cellBytes := prefixBytes + onion.GetHeaderSize(parameters, layer) + wire.CellBodySize
 	layout := datagram.GetLayout(cellBytes, int(parameters.ParityFragments))
 	return float64(8 * layout.DatagramCount() * (layout.DatagramSize + udpOverheadBytes))
 }

@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"time"
+
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
+)
+
+// A colluding first hop knows whose cell it drops, so whatever a drop changes at the leaves is evidence against
+// the sender. A tree therefore has a random number of copies among its root cells, and those merge into one
+// cell. Unless all are lost, the leaves show neither which root cells were copies nor how many arrived.
+
+// buildDuration after the start of a round, its root cells leave. It covers the time to build them.
+const buildDuration = 15 * time.Millisecond
+
+// emitMergedTree returns the root cells of the tree of offer. The number of copies is the main noise against first
+// hops, so the work does not depend on it: each cell that might be a copy gets a whole stem, which a decoy leaves at DecoyLayer.
+func (relay *Relay) emitMergedTree(present emission, offer Offer) []wire.AddressedPacket {
+	parameters, sampler := present.Parameters, present.sampler
+	offer.ReleaseAt = present.getReleaseTime(present.round)
+	offer.MergedReleaseAt = offer.ReleaseAt
+	builder := onion.Builder{Codec: present.codec, Random: relay.Random, Depth: present.schedule.SampleCoverDepth(relay.random)}
+	content := relay.TakeContent(offer)
+	if content.Message != nil {
+		builder.Depth = parameters.Fanout.LayerCount()
+	}
+	relay.RecordTree(content.Message)
+	copyCount := parameters.GetMinCopyCount() + relay.random.IntN(parameters.GetMaxCopyCount()-parameters.GetMinCopyCount()+1)
+
+	mergePair := sampler.SampleMergeRelays()
+	root := onion.Duty{Round: present.round, Layer: int(parameters.MergeLayer)}
+	mergeCells := builder.BuildMergeCells(root, mergePair, content.Message, sampler.SampleChildren, content.Successors...)
+	cells := make([]wire.AddressedPacket, parameters.Fanout[0])
+	for index, firstHop := range sampler.SampleChildren(1, relay.Self) {
+		if index == copyCount {
+			builder.Depth = roster.DecoyLayer
+		}
+		if index < parameters.GetMaxCopyCount() {
+			cells[index] = builder.BuildStem(present.round, sampler.SampleStem(firstHop, mergePair), mergeCells)
+		} else {
+			cells[index] = builder.BuildDecoy(present.round, sampler.SamplePath(firstHop, roster.DecoyLayer))
+		}
+	}
+	return cells
+}

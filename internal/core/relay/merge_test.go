@@ -1,0 +1,201 @@
+package relay_test
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"treecast/internal/core/availability"
+	"treecast/internal/core/counter"
+	"treecast/internal/core/relay"
+	"treecast/internal/core/schedule"
+	"treecast/internal/core/uplink"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
+	"treecast/internal/format/wire"
+	"treecast/internal/testutil/messagetest"
+	"treecast/internal/testutil/rostertest"
+)
+
+const (
+	pairMemberCount = 8
+	pairMergeLayer  = 4
+)
+
+// pairNetwork has relays that are connected without delay. Only the cells of member 0 are delivered to first hops.
+type pairNetwork struct {
+	rostertest.Network
+	relays []*relay.Relay
+	now    clock.Network
+	// waiting is the content of the next tree of member 0.
+	waiting *message.Message
+	// isDelivered may be nil.
+	isDelivered func(sent wire.AddressedPacket) bool
+	// cellCounts is indexed by layer.
+	cellCounts   [shape.MaxLayerCount]int
+	releaseCount int
+}
+
+func newPairNetwork(t *testing.T) *pairNetwork {
+	network := &pairNetwork{Network: rostertest.NewNetwork(t, pairMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.Fanout, parameters.MergeLayer, parameters.MinCopyCount, parameters.MaxCopyCount = shape.Fanout{5, 1, 1, 1, 1, 1}, pairMergeLayer, 2, 4
+		parameters.RoundMs, parameters.SlotMs, parameters.GuardMs = 700, 100, 50
+	})}
+	members := network.Roster
+	for self := range roster.Index(pairMemberCount) {
+		output, random := &wire.Output{}, rand.NewChaCha8([32]byte{byte(self)})
+		network.relays = append(network.relays, relay.New(relay.Config{
+			IsTimeProven: func() bool { return true },
+			Roster:       members, Schedule: schedule.New(members), Self: self, HeaderCipher: onion.NewHeaderCipher(members, network.Keys[self].Onion),
+			Availability: availability.NewTracker(availability.Config{Roster: members, Output: output}, rand.New(random), 0),
+			Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: &counter.Set{},
+			TakeContent: func(relay.Offer) relay.Content { return relay.Content{} },
+			RecordTree:  func(*message.Message) {},
+		}))
+	}
+	network.relays[0].TakeContent = func(relay.Offer) relay.Content { return relay.Content{Message: network.waiting} }
+	network.now = network.relays[0].Schedule.GetRoundStart(9_000_000_000)
+	return network
+}
+
+// sendTip runs one round, in which a tree ends.
+func (network *pairNetwork) sendTip(name string) {
+	network.waiting = messagetest.NewChannel(network.Roster.NetworkID(), name).Sign(1, "tip")
+	network.cellCounts, network.releaseCount = [shape.MaxLayerCount]int{}, 0
+	for end := network.now.Add(700 * time.Millisecond); network.now < end; network.now = network.now.Add(50 * time.Millisecond) {
+		now := clock.Instant{Local: clock.Local(network.now), Network: network.now}
+		for _, member := range network.relays {
+			for _, release := range member.Tick(now, false) {
+				network.releaseCount += len(release.Messages)
+			}
+		}
+		for from, member := range network.relays {
+			for _, sent := range member.Output.Take().Packets {
+				if cell := sent.Packet.Cell; cell != nil && (from == 0 || cell.Layer > 1) && (network.isDelivered == nil || network.isDelivered(sent)) {
+					network.cellCounts[cell.Layer]++
+					network.relays[sent.To].HandleCell(now, roster.Index(from), cell)
+				}
+			}
+		}
+	}
+}
+
+func TestCopiesLeaveAmongDecoysAndEachLeafReleasesOnce(t *testing.T) {
+	network, copyCounts := newPairNetwork(t), map[int]bool{}
+	for index := range 20 {
+		network.sendTip(strconv.Itoa(index))
+		copyCount := network.cellCounts[roster.DecoyLayer+1]
+		if expected := []int{5, 5, copyCount, 2 * copyCount, 4, 4}; !slices.Equal(network.cellCounts[1:7], expected) || network.releaseCount != 2 {
+			t.Fatalf("the layers got %v cells and released %d; expected %v and 2", network.cellCounts[1:7], network.releaseCount, expected)
+		}
+		copyCounts[copyCount] = true
+	}
+	if counts := slices.Sorted(maps.Keys(copyCounts)); !slices.Equal(counts, []int{2, 3, 4}) {
+		t.Errorf("the trees had %v copies; expected 2, 3 and 4", counts)
+	}
+}
+
+func TestOneCopyAndOneTwinOfEachPairSuffice(t *testing.T) {
+	network := newPairNetwork(t)
+	duties := network.relays[0].Schedule
+	network.isDelivered = func(sent wire.AddressedPacket) bool {
+		cell := sent.Packet.Cell
+		if cell.Layer == roster.DecoyLayer+1 {
+			return network.cellCounts[cell.Layer] == 0
+		}
+		return cell.Layer < pairMergeLayer || duties.ListTwins(cell.Round, int(cell.Layer), sent.To)[cell.Layer%2] == sent.To
+	}
+	for index := range 5 {
+		if network.sendTip(strconv.Itoa(index)); network.releaseCount != 1 {
+			t.Fatalf("%d leaves released the tip; expected 1", network.releaseCount)
+		}
+	}
+}
+
+func newDefaultTreeFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.network = rostertest.NewNetwork(t, 4000, func(parameters *roster.Parameters, _ []roster.Member) { parameters.UseDecoys() })
+	f.restart()
+	f.sent = nil
+	return f
+}
+
+type countingCipher struct {
+	onion.HeaderCipher
+	sealCount int
+}
+
+func (cipher *countingCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+	cipher.sealCount++
+	return cipher.HeaderCipher.Seal(random, recipient, associatedData, plaintext)
+}
+
+func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {
+	f := newDefaultTreeFixture(t)
+	config, cipher := f.Config, &countingCipher{HeaderCipher: f.HeaderCipher}
+	config.HeaderCipher = cipher
+	f.Relay = relay.New(config)
+	tip := messagetest.NewChannel(f.Roster.NetworkID(), "a").Sign(1, "tip")
+	f.TakeContent = func(offer relay.Offer) relay.Content {
+		return relay.Content{Message: []*message.Message{nil, tip}[offer.Turn%2]}
+	}
+	firstRound := f.Schedule.GetRound(f.getInstant().Network) + 1
+	for round := firstRound; round < firstRound+30; round++ {
+		start := f.Schedule.GetRoundStart(round)
+		f.runUntil(start - 1)
+		f.sent, cipher.sealCount = nil, 0
+		f.runUntil(f.Schedule.GetSlot(round, 1).End)
+		// 6 stems of 8 relays, 2 decoys of 2, and 3 pairs.
+		if cipher.sealCount != 58 || len(f.sent) != 8 {
+			t.Fatalf("a tree took %d seals and has %d root cells; expected 58 and 8", cipher.sealCount, len(f.sent))
+		}
+		if slices.ContainsFunc(f.sent, func(sent sentCell) bool { return sent.sentAt != start.Add(15*time.Millisecond) }) {
+			t.Fatalf("root cells left from %v after the round's start; expected all at 15 ms", f.sent[0].sentAt.Sub(start))
+		}
+	}
+}
+
+// One twin sends a cell as the last of its edge, while colluders fill the batch. The other twin delivers it too.
+func TestDuplicateKeepsItsLowestRankInAFullBatch(t *testing.T) {
+	const layer = 10
+	f := newDefaultTreeFixture(t)
+	dutyRound := f.Schedule.GetRound(f.getInstant().Network) + 3
+	for !f.Schedule.IsOnDuty(0, dutyRound, layer) {
+		dutyRound++
+	}
+	f.runUntil(f.Schedule.GetSlot(dutyRound, layer).Start)
+	var parents []roster.Index
+	for offset := range f.Schedule.GetPoolSize(layer - 1) {
+		if parent := f.Schedule.GetPoolMember(dutyRound, layer-1, offset); f.Schedule.HasEdge(dutyRound, layer, parent, 0) {
+			parents = append(parents, parent)
+		}
+	}
+	sampler, codec := f.Schedule.NewSampler(rand.New(f.random), dutyRound, 1, nil), onion.NewCodec(f.Roster, f.HeaderCipher)
+	buildCell := func(depth int) *wire.Cell {
+		builder := onion.Builder{Codec: codec, Random: f.random, Depth: depth}
+		return builder.BuildSubtree(onion.Duty{Relay: 0, Round: dutyRound, Layer: layer}, nil, sampler.SampleChildren).Packet.Cell
+	}
+	for index := 0; index < len(parents)/2; index += 2 {
+		for range f.Schedule.GetEdgeLimit(layer) - 1 {
+			f.handle(parents[index], buildCell(layer))
+		}
+	}
+	target := buildCell(layer + 1)
+	if first, second := f.handle(parents[0], target), f.handle(parents[1], target); first != counter.CellAccepted || second != counter.CellMerged {
+		t.Fatalf("the twins' cells count as %v and %v", first, second)
+	}
+	f.runUntil(f.Schedule.GetSlot(dutyRound, layer+1).End)
+	peeled, _ := codec.Peel(target)
+	isForwarded := slices.ContainsFunc(f.sent, func(sent sentCell) bool { return bytes.Equal(sent.Body, peeled.Children[0].Packet.Cell.Body) })
+	if f.Counters[counter.BatchFlooded] != 1 || !isForwarded {
+		t.Errorf("%d batches were full, and isForwarded is %t; expected 1 and true", f.Counters[counter.BatchFlooded], isForwarded)
+	}
+}
