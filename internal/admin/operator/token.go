@@ -56,11 +56,13 @@ func (operator *Operator) WaitForGrants(ctx context.Context, epoch *chain.Epoch)
 		isGranted := !slices.ContainsFunc(rsatoken.SelectGrantees(appointment.ListMembers(epoch), newest.MemberCount(), newest.Member),
 			func(member roster.Index) bool { return !newest.TokenKey.IsGrantedTo(member) })
 		activation := desk.GetActivationTime(newest.Header)
-		if isGranted && activation.Before(time.Now()) {
+		health, err := operator.FetchHealth()
+		hasSpread := health.PublishedSerial >= newest.Serial && health.HasSpread
+		// Only the service knows whether a roster has spread.
+		if isGranted && activation.Before(time.Now()) && (hasSpread || err != nil) {
 			return time.Time{}, nil
 		}
-		health, err := operator.FetchHealth()
-		if err != nil || isGranted && health.PublishedSerial >= newest.Serial && health.HasSpread {
+		if err != nil || isGranted && hasSpread {
 			return activation, err
 		}
 		if _, isBlocked := health.findWarning("roster_unknown", "publication_blocked"); !isGranted && !isBlocked && health.HasSpread && time.Until(activation) > contactTimeout/2 {

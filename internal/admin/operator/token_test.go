@@ -1,11 +1,21 @@
 package operator
 
 import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/desk"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/chaintest"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -41,5 +51,34 @@ func TestTokenKeyChangesWeeklyAndWithTheDirectories(t *testing.T) {
 	members[1].IsRevoked = false
 	if members[0].Keys = keys.NewMemberPrivate([keys.Size]byte{9}).Public(); isKept(0) {
 		t.Error("a directory with new keys kept a token key that it cannot open")
+	}
+}
+
+// A roster's activation time can pass before it has spread, if the relays are slow.
+func TestWaitForGrantsAwaitsTheSpreadOfARosterThatIsInForce(t *testing.T) {
+	const unspreadAnswerCount = 3
+	var requestCount atomic.Int32
+	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(Health{PublishedSerial: math.MaxUint64, HasSpread: requestCount.Add(1) > unspreadAnswerCount})
+	}))
+	defer service.Close()
+	address, f := netip.MustParseAddrPort(service.Listener.Addr().String()), &fixture{Operator: New(t.TempDir()), t: t}
+	_, err := f.Create(Addresses{Directory: netip.AddrPortFrom(testDirectoryAddress.Addr(), address.Port()-metricsPortOffset)})
+	checkNoError(t, err)
+	for index := range 4 {
+		f.admit(fmt.Sprint(index))
+	}
+	time.Sleep(time.Until(desk.GetActivationTime(f.publishRoster().Header)))
+	lock, err := diskio.LockFile(f.getPath(serveLockFileName))
+	checkNoError(t, err)
+	defer lock.Close()
+	epoch := chaintest.NewTerm(keys.NewOperatorPrivate(drawSeed()), nil, directoryIndex).Epoch
+
+	if activation, err := f.WaitForGrants(t.Context(), epoch); err != nil || !activation.IsZero() || requestCount.Load() <= unspreadAnswerCount {
+		t.Errorf("WaitForGrants returned %v and %v after %d answers; expected the zero time after over %d", activation, err, requestCount.Load(), unspreadAnswerCount)
+	}
+	service.Close()
+	if activation, err := f.WaitForGrants(t.Context(), epoch); err != nil || !activation.IsZero() {
+		t.Errorf("without the service, WaitForGrants returned %v and %v; expected the zero time", activation, err)
 	}
 }
