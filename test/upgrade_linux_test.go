@@ -209,8 +209,13 @@ func (host *host) sendUntilAccepted(text string, flags ...string) {
 // storePendingTip leaves a firewall rule that drops the host's cells.
 func (host *host) storePendingTip(channel, text string) {
 	host.setFirewall("output", "udp length > 500 drop;")
+	host.storeTip(text, "--channel", channel)
+}
+
+// storeTip returns once the host has one pending tip.
+func (host *host) storeTip(text string, flags ...string) {
 	sendTip := func() {
-		_, _ = host.tryRun("treecast", "send", "--timeout", "1s", "--channel", channel, "--idempotency-key", text, text)
+		_, _ = host.tryRun("treecast", append([]string{"send", "--timeout", "1s", "--idempotency-key", text, text}, flags...)...)
 	}
 	sendTip()
 	host.waitForStatus("has a pending tip", func(status client.Status) bool {

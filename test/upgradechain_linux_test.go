@@ -16,7 +16,7 @@ import (
 	"treecast/internal/host/store"
 )
 
-// TestUpgradeWithCheckpoints upgrades a network of a release that has checkpoints, one host at a time.
+// TestUpgradeWithCheckpoints follows the steps of CHANGELOG.md for an upgrade from a release that has checkpoints, one host at a time.
 func TestUpgradeWithCheckpoints(t *testing.T) {
 	if *previousRelease == "" {
 		t.Skip("-previous-release is not set")
@@ -91,22 +91,35 @@ func checkChainUpgrade(t *testing.T, segment *segment, isOperatorFirst bool) {
 	joiningHost := segment.addHost(t)
 	invitation, epoch := operator.inviteDesk(joiningHost), reader.waitForStatus("is ready", func(status client.Status) bool { return status.IsReady }).Chain.Epoch
 
-	// The network accepts tips with any mix of the releases. One directory is killed instead of stopped.
-	if isOperatorFirst {
-		operator.upgradeService(operatorArguments...)
-	}
+	// An upgraded minority says what it waits for, and the others go on. One directory is killed instead of stopped.
 	sender.upgradeService("node")
+	sender.setFirewall("output", "")
 	reader.stop()
 	reader.executable = "treecast"
 	reader.start("node")
-	sendTip(relays[5], "tip of an old desk")
-	sender.setFirewall("output", "")
-	sender.waitForStatus("has sent its pending tip", func(status client.Status) bool { return status.IsReady && status.PendingCount == 0 })
-	tips = append(tips, "channel tip 2")
-	for _, desk := range relays[1:5] {
-		desk.upgradeService("node")
+	for _, desk := range []*host{sender, reader} {
+		desk.waitForOutput(client.WarningPeersOutdated, "status")
 	}
-	sendTip(relays[5], "tip of the last old desk")
+	sendTip(relays[5], "tip of the old majority")
+
+	// Without a quorum of old directories, a tip is delivered but not listed. Another does not leave its desk.
+	if isOperatorFirst {
+		operator.upgradeService(operatorArguments...)
+	} else {
+		relays[1].upgradeService("node")
+	}
+	relays[4].storeTip("delivered tip")
+	relays[5].storePendingTip("late", "tip of the last old desk")
+	tips = append(tips, "channel tip 2", "delivered tip", "tip of the last old desk")
+
+	// The last old desk says what is wrong.
+	for _, desk := range relays[:5] {
+		if desk.executable != "treecast" {
+			desk.upgradeService("node")
+		}
+	}
+	relays[5].setFirewall("output", "")
+	relays[5].waitForOutput("upgrade Treecast on this host", "status")
 	relays[5].upgradeService("node")
 	if !isOperatorFirst {
 		operator.upgradeService(operatorArguments...)
@@ -118,11 +131,16 @@ func checkChainUpgrade(t *testing.T, segment *segment, isOperatorFirst bool) {
 	joiningHost.run("treecast", "join", invitation)
 	joiningHost.start("node")
 	desks = append(desks, joiningHost)
+	for _, desk := range []*host{sender, relays[4], relays[5]} {
+		desk.waitForStatus("has sent its pending tip", func(status client.Status) bool { return status.IsReady && status.PendingCount == 0 })
+	}
 	sendTip(sender, "channel tip 3", "--channel", "story")
 	for _, desk := range desks {
 		desk.waitUntilWorking(1 + len(desks))
 		desk.waitForStatus("has the same epoch and a complete log", func(status client.Status) bool { return status.Chain.Epoch == epoch && !status.IsCatchingUp })
-		desk.waitForOutput("channel tip 3", "tail")
+		for _, text := range tips {
+			desk.waitForOutput(text, "tail")
+		}
 		log := earlierLogs[desk]
 		if entries := parseEntries(t, log); len(entries) > 0 {
 			checkUpgradedLog(t, log+desk.run("treecast", "tail", "--json", "--after", entries[len(entries)-1].Cursor), tips)

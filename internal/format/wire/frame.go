@@ -13,8 +13,8 @@ import (
 )
 
 // Version is the version of the packet and frame encodings. The transport puts
-// it in every datagram and negotiates it for every link.
-const Version = 3
+// it in every datagram and every link's handshake, and refuses any other.
+const Version = 4
 
 // Limits on one Frame. ParseFrame enforces them.
 const (
