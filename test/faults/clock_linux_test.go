@@ -27,6 +27,7 @@ var stepsOfAllClocks = []Scenario{
 	{Name: "StepBackAfterARemoval", Spec: Spec{Relays: 6}, Run: func(_ *Network, nodes Group) {
 		tip := nodes[1].Broadcast(single)
 		nodes.WaitForTips(deliveryTimeout, tip)
+		nodes[1].WaitUntilHistoryAges()
 		nodes.RestartAt(25 * hour)
 		nodes.WaitForRemoval(tip)
 		nodes.RestartAt(25*hour - minute)
@@ -129,6 +130,7 @@ var stepsOfSomeClocks = []Scenario{
 		first := nodes[1].Broadcast(anonymous)
 		neighbor.WaitForTips(deliveryTimeout, first)
 		neighbor.Stop()
+		nodes[1].WaitUntilHistoryAges()
 		nodes[:8].RestartAt(offset + 26*hour)
 		nodes[:8].WaitForRemoval(first)
 		desk.Start()

@@ -58,6 +58,7 @@ func TestRenewedTipCountsOnce(t *testing.T) {
 				time.Sleep(2 * second)
 				sender.Stop()
 				network.Heal()
+				relays[0].WaitUntilHistoryAges()
 				relays.RestartAt(offset + 8*hour)
 				relays.WaitForRemoval(tip)
 				sender.Start()

@@ -203,6 +203,17 @@ func (node *Node) IsRetaining(tip *Tip) bool {
 	return slices.ContainsFunc(node.ReadMessages(), func(entry client.Entry) bool { return entry.ID == id })
 }
 
+// WaitUntilHistoryAges waits until every tip that the node has counts its age in the history. That starts once the checkpoint that
+// declares a tip replicated is replicated too. A step of the clocks before that does not age the tip.
+func (node *Node) WaitUntilHistoryAges() {
+	node.Network.Helper()
+	node.WaitForStatus("every tip is listed", func(status client.Status) bool { return status.Chain.PooledCount == 0 })
+	for range 2 {
+		height := node.GetStatus().Chain.Height
+		node.WaitForStatus("the head is replicated", func(status client.Status) bool { return status.Chain.ReplicatedHeight >= height })
+	}
+}
+
 // WaitForRemoval waits until each node has delivered tip, and its retention has removed it.
 func (group Group) WaitForRemoval(tip *Tip) {
 	group[0].Network.Helper()
