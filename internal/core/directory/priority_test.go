@@ -1,0 +1,9 @@
+package directory_test
+
+import (
+	"testing"
+
+	"treecast/internal/testutil/priority"
+)
+
+func TestMain(m *testing.M) { priority.RunLowest(m) }

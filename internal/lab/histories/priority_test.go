@@ -1,0 +1,9 @@
+package histories
+
+import (
+	"testing"
+
+	"treecast/internal/testutil/priority"
+)
+
+func TestMain(m *testing.M) { priority.RunLowest(m) }
