@@ -22,6 +22,8 @@ const HeaderOverhead = x25519.Size + chacha20poly1305.Overhead
 // HeaderCipher is the public-key encryption of cell headers. The first 32 bytes
 // of a sealed header are unique to it, and Open fails if any byte has changed.
 type HeaderCipher interface {
+	// BodyCipher is that of the same cipher suite.
+	BodyCipher
 	// Seal encrypts plaintext so that only recipient can open it. It takes all of
 	// its randomness from random.
 	Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error)
@@ -35,6 +37,7 @@ const keyPurpose = "treecast cell header"
 var headerNonce [chacha20poly1305.NonceSize]byte
 
 type x25519Cipher struct {
+	PaddedBodyCipher
 	members         *roster.Roster
 	private, public x25519.Key
 }
@@ -42,7 +45,7 @@ type x25519Cipher struct {
 // NewHeaderCipher returns the product's HeaderCipher: ECIES with X25519, SHA-256 and ChaCha20-Poly1305.
 // HPKE has the same structure and size, but its libraries take half as long again (journal/node-cost.md).
 func NewHeaderCipher(members *roster.Roster, private keys.OnionPrivate) HeaderCipher {
-	return &x25519Cipher{members, x25519.Key(private), x25519.Key(private.Public())}
+	return &x25519Cipher{members: members, private: x25519.Key(private), public: x25519.Key(private.Public())}
 }
 
 func (own *x25519Cipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {

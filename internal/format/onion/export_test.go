@@ -6,6 +6,6 @@ import "treecast/internal/format/wire"
 func (codec *Codec) DecryptBody(cell *wire.Cell) []byte {
 	peeled, _ := codec.Peel(cell)
 	body := make([]byte, len(cell.Body))
-	applyKeystream(peeled.key, body, cell.Body)
+	PaddedBodyCipher{}.ApplyLayer(peeled.key, body, cell.Body)
 	return body
 }

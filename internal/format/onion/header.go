@@ -94,7 +94,7 @@ func (builder Builder) sealPosition(duty Duty, relays []roster.Index, associated
 	var shared []byte
 	if builder.layouts[duty.Layer].twinCount > 1 {
 		pairKey := builder.drawKey()
-		applyKeystream(pairKey, plaintext, plaintext)
+		builder.cipher.ApplyLayer(pairKey, plaintext, plaintext)
 		shared, plaintext = plaintext, pairKey[:]
 		associatedData = slices.Concat(associatedData, shared)
 	}
@@ -126,6 +126,6 @@ func (codec *Codec) openHeader(layer int, associatedData, header []byte) ([]byte
 		return opened, err
 	}
 	plaintext := make([]byte, len(shared))
-	applyKeystream(bodyKey(opened), plaintext, shared)
+	codec.cipher.ApplyLayer(bodyKey(opened), plaintext, shared)
 	return plaintext, nil
 }

@@ -151,7 +151,7 @@ func (identityCipher) Open(_, sealed []byte) ([]byte, error) {
 func FuzzPeel(f *testing.F) {
 	members := rostertest.NewNetwork(f, memberCount, setPairTree).Roster
 	parameters, fanout := members.Parameters, pairFanout
-	codec := onion.NewCodec(members, identityCipher{})
+	codec := onion.NewCodec(members, identityCipher{onion.NewHeaderCipher(members, keys.OnionPrivate{})})
 	for layer := range fanout.LayerCount() + 1 {
 		f.Add(uint8(layer), make([]byte, onion.GetHeaderSize(parameters, layer)), []byte{0x66, 0xe9})
 		f.Add(uint8(layer+1), make([]byte, onion.GetHeaderSize(parameters, layer)), []byte{})

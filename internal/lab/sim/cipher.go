@@ -3,6 +3,8 @@ package sim
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,6 +21,7 @@ const fastPrefixSize = len(onion.HeaderID{})
 // whole run, with the recipient and the random prefix as further associated
 // data. It is opaque only to code that cannot reach that key.
 type fastCipher struct {
+	compactBodyCipher
 	aead    cipher.AEAD
 	self    roster.Index
 	scratch []byte
@@ -59,4 +62,29 @@ func (fast *fastCipher) Open(associatedData, sealed []byte) ([]byte, error) {
 // Clone returns a cipher with the same key and its own state, for colluders that share their keys.
 func (fast *fastCipher) Clone() onion.HeaderCipher {
 	return &fastCipher{aead: fast.aead, self: fast.self}
+}
+
+// compactCoverSize is the size of a body key.
+const compactCoverSize = 16
+
+// compactBodyCipher stores a body of cover as the XOR of the keys of its layers, and any other body as the product does.
+// Either changes at each hop, and its header authenticates all of it. Adversaries must not read a body's length.
+type compactBodyCipher struct{ onion.PaddedBodyCipher }
+
+func (compactBodyCipher) GetCoverSize() int { return compactCoverSize }
+
+func (compact compactBodyCipher) ApplyLayer(key [compactCoverSize]byte, destination, source []byte) {
+	if len(source) != compactCoverSize {
+		compact.PaddedBodyCipher.ApplyLayer(key, destination, source)
+		return
+	}
+	subtle.XORBytes(destination, source, key[:])
+}
+
+func (compact compactBodyCipher) ComputeDigest(body []byte) (digest [sha256.Size]byte) {
+	if len(body) != compactCoverSize {
+		return compact.PaddedBodyCipher.ComputeDigest(body)
+	}
+	copy(digest[:], body)
+	return digest
 }

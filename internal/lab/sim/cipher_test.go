@@ -3,10 +3,15 @@ package sim
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"treecast/internal/format/message"
 	"treecast/internal/format/onion"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/scenario"
+	"treecast/internal/testutil/messagetest"
 )
 
 // Both suites must pass the same checks, or large runs would test another protocol.
@@ -46,5 +51,50 @@ func TestCipherSuitesAcceptAndRejectAlike(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestFastSuiteDetectsTaggedBodies(t *testing.T) {
+	plan := newNetworkPlan(t, "")
+	plan.CipherSuite = scenario.CipherSuiteFast
+	simulation, err := newSimulation(plan, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	fanout := plan.Parameters.Fanout
+	codec := onion.NewCodec(simulation.roster, simulation.newHeaderCipher(simulation.roster, 0))
+	sampleChildren := func(layer int, _ roster.Index) []roster.Index {
+		return make([]roster.Index, fanout.ChildCount(layer-1))
+	}
+	for _, content := range []*message.Message{nil, messagetest.NewChannel(simulation.roster.NetworkID(), "channel").Sign(1, "tip")} {
+		cell := codec.BuildTree(rand.NewChaCha8([32]byte{}), 1, 0, content, sampleChildren)[0].Packet.Cell
+		for layer := 1; ; layer++ {
+			if size := (wire.Packet{Cell: cell}).Size(); size <= len(cell.Header)+wire.CellBodySize {
+				t.Errorf("the cell of layer %d has the size %d, which omits its padding", layer, size)
+			}
+			for index := range cell.Body {
+				tagged := *cell
+				tagged.Body = slices.Clone(cell.Body)
+				tagged.Body[index] ^= 1 << (index % 8)
+				if _, err := codec.Peel(&tagged); err == nil {
+					t.Fatalf("layer %d accepted a body that is changed at offset %d", layer, index)
+				}
+			}
+			peeled, err := codec.Peel(cell)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if layer == fanout.LayerCount() {
+				if content != nil && !bytes.Equal(peeled.Content, content.Bytes()) || content == nil && len(peeled.Content) > 0 {
+					t.Errorf("the leaf has the content %x; expected %v", peeled.Content, content)
+				}
+				break
+			}
+			child := peeled.Children[0].Packet.Cell
+			if bytes.Equal(child.Body[:8], cell.Body[:8]) {
+				t.Errorf("the body's first bytes link the cells of layers %d and %d", layer, layer+1)
+			}
+			cell = child
+		}
 	}
 }

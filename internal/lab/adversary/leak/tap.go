@@ -24,6 +24,17 @@ type traffic struct {
 	IsLinkUp, IsLinkDown, HasDialFailed bool
 }
 
+// padCell returns packet with the body length that the wire shows. The fast cipher suite stores cover without padding.
+func padCell(packet wire.Packet) *wire.Packet {
+	if packet.Cell != nil && len(packet.Cell.Body) < wire.CellBodySize {
+		padded := *packet.Cell
+		padded.Body = make([]byte, wire.CellBodySize)
+		copy(padded.Body, packet.Cell.Body)
+		packet.Cell = &padded
+	}
+	return &packet
+}
+
 // tap records the traffic between the colluders and the honest peers of one run.
 type tap struct {
 	plan      *scenario.Plan
@@ -103,7 +114,7 @@ func (core *tappedCore) Tick(now clock.Local) {
 }
 
 func (core *tappedCore) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
-	core.recordReceived(now, from, traffic{Packet: &packet})
+	core.recordReceived(now, from, traffic{Packet: padCell(packet)})
 	core.Core.HandlePacket(now, from, packet)
 }
 
@@ -141,7 +152,7 @@ func (core *tappedCore) HandleLinkDown(now clock.Local, link wire.LinkID) {
 func (core *tappedCore) TakeActions() node.Actions {
 	actions := core.Core.TakeActions()
 	for _, outgoing := range actions.Packets {
-		core.tap.recordTraffic(&core.tap.sent, core.now, outgoing.To, traffic{Packet: &outgoing.Packet})
+		core.tap.recordTraffic(&core.tap.sent, core.now, outgoing.To, traffic{Packet: padCell(outgoing.Packet)})
 	}
 	for _, outgoing := range actions.Frames {
 		if peer, isOpen := core.peers[outgoing.Link]; isOpen {
