@@ -21,3 +21,7 @@ An independent test of the fix found the first of these further forms on real pr
 | A stopping node deleted another host's mapping of its port | It deleted by port | It asks whose the mapping is |
 
 `TestPortMappingSurvivesFaults` covers the first two, and `TestUPnPLeavesOtherMappingsAlone` the others. `checkPortMapping` looked for a text that `join` always prints, and now checks the relay's address.
+
+A review found one more form by reading. In its secure mode, miniupnpd refuses with error 606 to delete the mapping of a host's previous address, so the relay was unreachable until the lease of
+an hour had ended. UPnP now takes NAT-PMP's lease of 2 minutes. `TestUPnPMappingReturnsSoonAfterAnAddressChangeInSecureMode` measured 1 hour before that change. A router that both has such a mode and
+accepts only permanent leases keeps the old mapping until someone deletes it there, and the node logs error 718.

@@ -18,7 +18,7 @@ func (router natPMPMapper) newClient() *natpmp.Client {
 }
 
 func (router natPMPMapper) addPort(ctx context.Context, protocol string) error {
-	result, err := router.newClient().AddPortMappingWithDuration(strings.ToLower(protocol), int(router.InternalPort), int(router.ExternalPort), natPMPLeaseDuration)
+	result, err := router.newClient().AddPortMappingWithDuration(strings.ToLower(protocol), int(router.InternalPort), int(router.ExternalPort), leaseDuration)
 	if errors.As(err, new(*net.OpError)) {
 		return errNoAnswer
 	}

@@ -20,10 +20,9 @@ import (
 const (
 	// renewalInterval bounds how long a relay is unreachable after its router has restarted.
 	renewalInterval = 30 * time.Second
-	// leaseDuration bounds how long the port stays open after a crash.
-	leaseDuration = time.Hour
-	// natPMPLeaseDuration also bounds the outage after a change of this host's address, because NAT-PMP cannot remove the previous address's mapping.
-	natPMPLeaseDuration = 4 * renewalInterval
+	// leaseDuration bounds how long the port stays open after a crash. It also bounds the outage after a change of this host's
+	// address, because neither NAT-PMP nor UPnP in a secure mode removes the previous address's mapping.
+	leaseDuration = 4 * renewalInterval
 	// requestTimeout covers three transmissions of a NAT-PMP request, and the second for which SSDP may delay an answer.
 	requestTimeout = 1500 * time.Millisecond
 )
