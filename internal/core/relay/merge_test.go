@@ -73,12 +73,15 @@ func (network *pairNetwork) sendTip(name string) {
 	for end := network.now.Add(700 * time.Millisecond); network.now < end; network.now = network.now.Add(50 * time.Millisecond) {
 		now := clock.Instant{Local: clock.Local(network.now), Network: network.now}
 		for _, member := range network.relays {
-			for _, release := range member.Tick(now, false) {
+			for _, release := range member.Tick(now, true) {
 				network.releaseCount += len(release.Messages)
 			}
 		}
 		for from, member := range network.relays {
 			for _, sent := range member.Output.Take().Packets {
+				if acknowledgment := sent.Packet.Acknowledgment; acknowledgment != nil {
+					network.relays[sent.To].HandleAcknowledgment(roster.Index(from), acknowledgment)
+				}
 				if cell := sent.Packet.Cell; cell != nil && (from == 0 || cell.Layer > 1) && (network.isDelivered == nil || network.isDelivered(sent)) {
 					network.cellCounts[cell.Layer]++
 					network.relays[sent.To].HandleCell(now, roster.Index(from), cell)
@@ -120,9 +123,51 @@ func TestOneCopyAndOneTwinOfEachPairSuffice(t *testing.T) {
 	}
 }
 
+func TestLateShareCountsTheRoundsWithAtMostOneAcknowledgment(t *testing.T) {
+	for punctualCount, isLate := range []bool{true, true, false} {
+		network := newPairNetwork(t)
+		network.isDelivered = func(sent wire.AddressedPacket) bool { return network.cellCounts[1] < punctualCount }
+		for index := range 4 {
+			network.sendTip(strconv.Itoa(index))
+		}
+		// Only the first round has been judged.
+		if share := network.relays[0].GetLateShare(); isLate && share != 1.0/513 || !isLate && share != 0 {
+			t.Errorf("with %d punctual root cells, the late share is %v; expected 1/513 for a late round, or else 0", punctualCount, share)
+		}
+	}
+}
+
+func TestOnlyAFirstHopAcknowledgesAndOnlyOnce(t *testing.T) {
+	network := newPairNetwork(t)
+	sender, firstHops := network.relays[0], map[roster.Index]bool{}
+	network.isDelivered = func(sent wire.AddressedPacket) bool {
+		firstHops[sent.To] = true
+		return false
+	}
+	firstRound := sender.Schedule.GetRound(network.now)
+	network.sendTip("a")
+	liar := slices.Min(slices.Collect(maps.Keys(firstHops)))
+	for member := range roster.Index(pairMemberCount) {
+		for range 2 {
+			if member == liar || !firstHops[member] {
+				sender.HandleAcknowledgment(member, &wire.Acknowledgment{Round: firstRound})
+			}
+		}
+	}
+	for range 3 {
+		network.sendTip("b")
+	}
+	if sender.GetLateShare() == 0 {
+		t.Error("a round with one first hop's acknowledgments counts as punctual")
+	}
+}
+
 func newDefaultTreeFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.network = rostertest.NewNetwork(t, 4000, func(parameters *roster.Parameters, _ []roster.Member) { parameters.UseDecoys() })
+	f.network = rostertest.NewNetwork(t, 4000, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.UseDecoys()
+		parameters.Fanout, parameters.MergeLayer = shape.Fanout{8, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}, 9
+	})
 	f.restart()
 	f.sent = nil
 	return f
@@ -163,26 +208,50 @@ func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {
 	}
 }
 
-// One twin sends a cell as the last of its edge, while colluders fill the batch. The other twin delivers it too.
-func TestDuplicateKeepsItsLowestRankInAFullBatch(t *testing.T) {
-	const layer = 10
-	f := newDefaultTreeFixture(t)
+// startDuty runs until the start of a slot of layer in which the relay is on duty.
+func (f *fixture) startDuty(layer int) (parents []roster.Index, buildCell func(depth int) *wire.Cell) {
 	dutyRound := f.Schedule.GetRound(f.getInstant().Network) + 3
 	for !f.Schedule.IsOnDuty(0, dutyRound, layer) {
 		dutyRound++
 	}
 	f.runUntil(f.Schedule.GetSlot(dutyRound, layer).Start)
-	var parents []roster.Index
 	for offset := range f.Schedule.GetPoolSize(layer - 1) {
 		if parent := f.Schedule.GetPoolMember(dutyRound, layer-1, offset); f.Schedule.HasEdge(dutyRound, layer, parent, 0) {
 			parents = append(parents, parent)
 		}
 	}
 	sampler, codec := f.Schedule.NewSampler(rand.New(f.random), dutyRound, 1, nil), onion.NewCodec(f.Roster, f.HeaderCipher)
-	buildCell := func(depth int) *wire.Cell {
+	return parents, func(depth int) *wire.Cell {
 		builder := onion.Builder{Codec: codec, Random: f.random, Depth: depth}
 		return builder.BuildSubtree(onion.Duty{Relay: 0, Round: dutyRound, Layer: layer}, nil, sampler.SampleChildren).Packet.Cell
 	}
+}
+
+func TestLeafTakesAWholeBatchOfEveryParent(t *testing.T) {
+	const layer = 11
+	f := newDefaultTreeFixture(t)
+	parents, buildCell := f.startDuty(layer)
+	cellCount := f.Schedule.GetBatchLimit(layer - 1)
+	for _, parent := range parents[:8] {
+		for range cellCount {
+			f.handle(parent, buildCell(layer))
+		}
+	}
+	cell := buildCell(layer)
+	if event := f.handle(parents[0], cell); event != counter.CellDroppedOverLimit {
+		t.Errorf("one more cell counts as %v", event)
+	}
+	f.runUntil(f.Schedule.GetSlot(cell.Round, layer).End)
+	if count := f.releases[len(f.releases)-1].CellCount; count != 8*cellCount {
+		t.Errorf("the leaf has mixed %d cells; expected %d", count, 8*cellCount)
+	}
+}
+
+// One twin sends a cell as the last of its edge, while colluders fill the batch. The other twin delivers it too.
+func TestDuplicateKeepsItsLowestRankInAFullBatch(t *testing.T) {
+	const layer = 10
+	f := newDefaultTreeFixture(t)
+	parents, buildCell := f.startDuty(layer)
 	for index := 0; index < len(parents)/2; index += 2 {
 		for range f.Schedule.GetEdgeLimit(layer) - 1 {
 			f.handle(parents[index], buildCell(layer))
@@ -192,8 +261,8 @@ func TestDuplicateKeepsItsLowestRankInAFullBatch(t *testing.T) {
 	if first, second := f.handle(parents[0], target), f.handle(parents[1], target); first != counter.CellAccepted || second != counter.CellMerged {
 		t.Fatalf("the twins' cells count as %v and %v", first, second)
 	}
-	f.runUntil(f.Schedule.GetSlot(dutyRound, layer+1).End)
-	peeled, _ := codec.Peel(target)
+	f.runUntil(f.Schedule.GetSlot(target.Round, layer+1).End)
+	peeled, _ := onion.NewCodec(f.Roster, f.HeaderCipher).Peel(target)
 	isForwarded := slices.ContainsFunc(f.sent, func(sent sentCell) bool { return bytes.Equal(sent.Body, peeled.Children[0].Packet.Cell.Body) })
 	if f.Counters[counter.BatchFlooded] != 1 || !isForwarded {
 		t.Errorf("%d batches were full, and isForwarded is %t; expected 1 and true", f.Counters[counter.BatchFlooded], isForwarded)

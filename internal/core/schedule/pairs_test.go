@@ -14,7 +14,7 @@ import (
 func newPairSchedule(t *testing.T, memberCount int) *schedule.Schedule {
 	return schedule.New(rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, _ []roster.Member) {
 		parameters.UseDecoys()
-		parameters.Fanout[10] = 2
+		parameters.Fanout[11] = 2
 	}).Roster)
 }
 
@@ -134,11 +134,11 @@ func TestProbePassesItsPathAndTheTwinsOfThatPath(t *testing.T) {
 	duties, random := newPairSchedule(t, 3000), rand.New(rand.NewPCG(1, 1))
 	sampler := duties.NewSampler(random, firstRound, 7, nil)
 	path := sampler.SampleChildren(1, 7)[:1]
-	for layer := 2; layer <= 11; layer++ {
+	for layer := 2; layer <= 12; layer++ {
 		path = append(path, slices.Max(sampler.SampleChildren(layer, path[layer-2])))
 	}
 	sampleChildren, parent := sampler.SampleChildrenAlong(path), path[0]
-	for layer := 2; layer <= 11; layer++ {
+	for layer := 2; layer <= 12; layer++ {
 		children, twins := sampleChildren(layer, parent), duties.ListTwins(firstRound, layer, path[layer-1])
 		if start := slices.Index(children, twins[0]); start < 0 || !slices.Equal(children[start:start+len(twins)], twins) {
 			t.Fatalf("layer %d has the relays %v; expected %v among them", layer, children, twins)

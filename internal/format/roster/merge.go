@@ -114,8 +114,8 @@ func (parameters Parameters) validateCopies() error {
 
 // UseDecoys sets the default tree with decoys.
 func (parameters *Parameters) UseDecoys() {
-	parameters.Fanout = shape.Fanout{8, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
-	parameters.MergeLayer, parameters.ThinningLayer = 9, 5
+	parameters.Fanout = shape.Fanout{8, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
+	parameters.MergeLayer, parameters.ThinningLayer = 11, 5
 	parameters.MergeWindow, parameters.WindowSkipPercent = 1, 0
 	parameters.MinCopyCount, parameters.MaxCopyCount = 2, 6
 	parameters.BatchSize = 14

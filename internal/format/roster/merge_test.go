@@ -16,8 +16,8 @@ func newTreeWithDecoys() roster.Parameters {
 func TestMeanCellsOfATreeWithDecoys(t *testing.T) {
 	parameters := newTreeWithDecoys()
 	parameters.MaxBroadcastRate = 1
-	mixedCounts := []float64{8, 8, 4, 4, 4, 2, 1, 0.5, 0.25, 0.25, 0.25}
-	for index, arrivalCount := range []float64{8, 8, 4, 4, 4, 2, 1, 0.5, 1, 0.5, 0.5} {
+	mixedCounts := []float64{8, 8, 4, 4, 4, 2, 1, 0.5, 0.5, 0.5, 0.25, 0.25}
+	for index, arrivalCount := range []float64{8, 8, 4, 4, 4, 2, 1, 0.5, 0.5, 0.5, 1, 0.5} {
 		mixed, arrived := parameters.GetMeanWidth(index+1, 50_000), parameters.GetMeanArrivalCount(index+1, 50_000)
 		if math.Abs(mixed-mixedCounts[index]) > 0.001 || math.Abs(arrived-arrivalCount) > 0.001 {
 			t.Errorf("layer %d mixes %.3f of %.3f cells; expected %v of %v", index+1, mixed, arrived, mixedCounts[index], arrivalCount)
@@ -28,8 +28,8 @@ func TestMeanCellsOfATreeWithDecoys(t *testing.T) {
 func TestTreeSuccessCountsCopiesAndPairs(t *testing.T) {
 	parameters := newTreeWithDecoys()
 	parameters.MaxCopyCount = 2
-	stemFailure := 1 - math.Pow(0.9, 8)
-	if success, expected := parameters.ComputeTreeSuccess(0.9), (1-stemFailure*stemFailure)*0.99*0.99*0.99; math.Abs(success-expected) > 1e-9 {
+	stemFailure := 1 - math.Pow(0.9, 10)
+	if success, expected := parameters.ComputeTreeSuccess(0.9), (1-stemFailure*stemFailure)*0.99*0.99; math.Abs(success-expected) > 1e-9 {
 		t.Errorf("the success is %v; expected %v", success, expected)
 	}
 }
