@@ -31,7 +31,7 @@ func TestReportsShareHeartbeatsInALargeNetwork(t *testing.T) {
 		for _, sent := range tracker.Output.Take().Packets {
 			heartbeatCount++
 			for _, report := range sent.Packet.Heartbeat.Reports {
-				if delay := now - time.Duration(report.Round)*time.Second; report.Round != nextSecond || delay > availability.GetReportDelay(members) {
+				if delay := now - time.Duration(report.Round)*time.Second; report.Round != nextSecond || delay > availability.GetHeartbeatInterval(members) {
 					t.Fatalf("the report of second %d has waited for %v; expected that of second %d in time", report.Round, delay, nextSecond)
 				}
 				nextSecond += 2

@@ -134,3 +134,19 @@ func TestRevokedDirectoryLosesItsBitmaps(t *testing.T) {
 		}
 	}
 }
+
+func TestDirectoryCountersignsNoQuietStrideInABusyNetwork(t *testing.T) {
+	network := newNetwork(t)
+	for _, test := range []struct {
+		stride     int
+		rate       float64
+		isExpected bool
+	}{{10, 1, true}, {10, 200, false}, {availability.MaxOverloadStride, 200, true}} {
+		directory := newDirectory(network, 1, 0)
+		directory.SetBroadcastRate(test.rate)
+		installBitmap(t, at(10), signProposal(network, 0, availability.Findings{IssuedAt: at(10), Stride: test.stride}), directory)
+		if isSigned := directory.GetNewest(at(10)) != nil; isSigned != test.isExpected {
+			t.Errorf("%+v: isSigned is %t", test, isSigned)
+		}
+	}
+}

@@ -61,7 +61,7 @@ type dispute struct {
 type disputeEnd struct {
 	relay roster.Index
 	// incidentAt is the start of the relay's incident that has this loss.
-	incidentAt clock.Local
+	incidentAt clock.Network
 	// passCount and classPassCount are the relay's counts at the loss.
 	passCount, classPassCount uint32
 	// charge is what the loss has added to the relay's debt.
@@ -97,7 +97,7 @@ type evidence struct {
 
 // recordDispute charges the parties of a lost probe. A relay pays once per incident. An emitter
 // that ignores its orders harms no other cell, so it gets only the debt.
-func (monitor *Monitor) recordDispute(now clock.Local, emitter roster.Index, ends [roleCount]roster.Index, class int) {
+func (monitor *Monitor) recordDispute(now clock.Local, sentAt clock.Network, emitter roster.Index, ends [roleCount]roster.Index, class int) {
 	added := &dispute{
 		emitter: emitter, class: class, lostAt: now,
 		overallLoss: 1 - monitor.hops.getSuccess(), classLoss: 1 - monitor.classHops[class].getSuccess(),
@@ -106,11 +106,11 @@ func (monitor *Monitor) recordDispute(now clock.Local, emitter roster.Index, end
 	for own, relay := range ends {
 		record := &monitor.standings[relay]
 		past, end := &record.histories[own], &added.ends[own]
-		*end = disputeEnd{relay: relay, incidentAt: now, passCount: past.passCounts[anyClass], classPassCount: past.passCounts[class]}
+		*end = disputeEnd{relay: relay, incidentAt: sentAt, passCount: past.passCounts[anyClass], classPassCount: past.passCounts[class]}
 		if relay == emitter {
 			continue
 		}
-		if count := len(past.disputes); count > 0 && now.Sub(past.disputes[count-1].ends[own].incidentAt) < incidentDuration {
+		if count := len(past.disputes); count > 0 && sentAt.Sub(past.disputes[count-1].ends[own].incidentAt).Abs() < incidentDuration {
 			end.incidentAt = past.disputes[count-1].ends[own].incidentAt
 		} else {
 			end.charge = 1
@@ -170,7 +170,7 @@ func (monitor *Monitor) findEvidence(relay roster.Index) evidence {
 func (monitor *Monitor) computeEvidence(relay roster.Index, own role, class int) evidence {
 	found, past := evidence{relay: relay, role: own, class: class}, &monitor.standings[relay].histories[own]
 	var lossCount, incidentLossCount, expectedSum float64
-	var incidentAt clock.Local
+	var incidentAt clock.Network
 	for _, lost := range slices.Backward(past.disputes) {
 		if class != anyClass && class != lost.class || !monitor.isUnexplained(lost, own) ||
 			!monitor.isCredible(lost.emitter) || !monitor.isCredible(lost.ends[own.getOpposite()].relay) {

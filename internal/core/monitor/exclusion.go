@@ -36,7 +36,7 @@ func (monitor *Monitor) updateExclusions(now clock.Local) {
 		case monitor.isOffline(now, relay):
 			monitor.excuseOutage(relay)
 			continue
-		case record.isExcluded && record.cause.score > 0 && now.Sub(record.excludedAt) <= reviewDuration+monitor.reportDelay:
+		case record.isExcluded && record.cause.score > 0 && now.Sub(record.excludedAt) <= reviewDuration+monitor.heartbeatInterval:
 			monitor.reviewExclusion(record)
 		case record.isExcluded:
 			record.readmitIfDue(now)
@@ -65,7 +65,7 @@ func (monitor *Monitor) updateExclusions(now clock.Local) {
 		monitor.excludePair(now, candidate.relay)
 	}
 	if float64(monitor.recentExclusionCount) > alertExclusionShare*float64(monitor.Roster.RelayCount()) {
-		monitor.alertUntil = now.Add(alertExtension + monitor.reportDelay)
+		monitor.alertUntil = now.Add(alertExtension + monitor.heartbeatInterval)
 	}
 }
 

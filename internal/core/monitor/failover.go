@@ -29,7 +29,7 @@ func (monitor *Monitor) inheritFindings(now clock.Instant) {
 // all heartbeats: the relays that the predecessor had in the pools count as online until they are overdue.
 func (monitor *Monitor) takeOver(now clock.Local) {
 	monitor.inheritingUntil, monitor.alertUntil = now.Add(monitor.getOfflineTimeout()), now.Add(reviewDuration)
-	monitor.pollDueAt = min(monitor.pollDueAt, now.Add(issueInterval))
+	monitor.pollDueAt = min(monitor.pollDueAt, now.Add(quietIssueInterval))
 	for rank := range monitor.Roster.RelayCount() {
 		if relay := monitor.Roster.Relay(rank); !monitor.inherited.Absence().Contains(relay) && relay != monitor.inherited.Signer() {
 			monitor.recordPacket(now, relay)

@@ -21,7 +21,7 @@ func TestEndedProbeIsFreedAlthoughAnOpenOneSharesItsDuty(t *testing.T) {
 	ended := weak.Make(&monitor.cohorts[0].probes[0].path[0])
 	monitor.addProbe(1, &wire.PathOrder{Round: round, Path: []roster.Index{2, 4}})
 	monitor.addProbe(1, &wire.PathOrder{Round: round, Delay: 20, Path: []roster.Index{5, 4}})
-	monitor.judgeCohorts(clock.Instant{Network: monitor.schedule.GetRoundStart(round).Add(monitor.schedule.TreeDuration() + time.Second)})
+	monitor.judgeCohorts(clock.Instant{Network: monitor.schedule.GetRoundStart(round).Add(monitor.schedule.TreeDuration() + 2*time.Second)})
 	if runtime.GC(); ended.Value() != nil || len(monitor.cohorts) != 1 {
 		t.Errorf("%d cohorts are open, and the ended probe is %v; expected 1 and nil", len(monitor.cohorts), ended.Value())
 	}

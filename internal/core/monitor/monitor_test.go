@@ -36,7 +36,9 @@ type fixture struct {
 	// clockError is the error of the monitor's network time.
 	clockError time.Duration
 	// isLost says whether a probe dies on its way from one member to the next.
-	isLost       func(from, to roster.Index) bool
+	isLost func(from, to roster.Index) bool
+	// slotSecond is when the probe that isLost judges is sent.
+	slotSecond   uint64
 	isOffline    func(member roster.Index) bool
 	losesReports bool
 	// closedRelay reports a closed port.
@@ -120,13 +122,14 @@ func (f *fixture) reportProbes(orders []wire.AddressedPacket) {
 		round uint64
 		layer uint8
 	}
-	digestsByDuty := map[duty][]wire.KeyDigest{}
+	digestsByDuty, timetable := map[duty][]wire.KeyDigest{}, schedule.NewTimetable(f.Roster.Parameters)
 	for _, sent := range orders {
 		order, parent, isAlive := sent.Packet.PathOrder, sent.To, f.withholdsProbes == nil || !f.withholdsProbes(sent.To)
 		for index, relay := range order.Path {
 			round, delay := order.GetRound(index+1, f.Roster.Parameters.GetDelayLayer())
 			key := duty{relay, round, uint8(index + 1)}
 			digests := digestsByDuty[key]
+			f.slotSecond = uint64(timetable.GetSlot(round, index+1).Start) / uint64(time.Second)
 			isAtRisk := index > 0 && (f.lossLayer == 0 || f.lossLayer == index) && (!f.losesOnlyDelayed || delay > 0)
 			if isAlive = isAlive && !f.isOffline(relay) && (!isAtRisk || !f.isLost(parent, relay)); isAlive {
 				digests = append(digests, onion.ComputePathDigest(order, index+1))
@@ -308,7 +311,7 @@ func TestLossAtAllRelaysExcludesFew(t *testing.T) {
 		f := newFixture(t)
 		f.isLost = func(from, _ roster.Index) bool {
 			if losesWholeBatches {
-				return rand.New(rand.NewPCG(uint64(from), uint64(f.second))).Float64() < 0.1
+				return rand.New(rand.NewPCG(uint64(from), f.slotSecond)).Float64() < 0.1
 			}
 			return f.random.Float64() < 0.1
 		}

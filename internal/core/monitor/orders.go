@@ -107,10 +107,7 @@ func (monitor *Monitor) sampleDelay(round uint64, depth int) uint8 {
 		return 0
 	}
 	delay := monitor.random.IntN(int(parameters.MergeWindow))
-	if start := monitor.schedule.GetRoundStart(round); monitor.Availability.GetActive(start).IsQuiet(start) {
-		delay *= parameters.GetQuietStride()
-	}
-	return uint8(delay)
+	return uint8(delay * monitor.Availability.GetStride(monitor.schedule.GetRoundStart(round)))
 }
 
 // samplePath draws as a sender would, except that one relay may be on probation.

@@ -1,23 +1,85 @@
 package monitor
 
 import (
+	"slices"
 	"time"
 
+	"treecast/internal/core/availability"
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 )
 
-// The network is quiet once it has stayed below busyRate broadcasts per second for quietDelay.
-// That rate is more than one desk's trees can carry, so no single sender sets the pace.
+// Delays lengthen the slots, and overloaded hosts also lengthen the stride (journal/elastic-slots.md).
 const (
-	busyRate   = 4
+	// The network is quiet once it has stayed below availability.BusyRate for quietDelay.
 	quietDelay = time.Minute
+	// Each strideDelay of the hosts' scheduling delay adds 1 to the stride. A longer stride lowers that
+	// delay, so it falls only by 1, once the delay has been lower for strideHoldDuration.
+	strideDelay        = 150 * time.Millisecond
+	strideHoldDuration = 6 * time.Second
 )
 
-// RecordRate takes the network's recent broadcasts per second. Call it at least once a second.
-func (monitor *Monitor) RecordRate(now clock.Local, rate float64) {
-	if rate >= busyRate {
-		monitor.busyAt = now
-	}
+// pace is the state from which the stride follows.
+type pace struct {
+	// busyAt is the last time at which the broadcast rate was high or unknown.
+	busyAt clock.Local
+	// overloadStride was last needed or lowered at overloadAt.
+	overloadStride int
+	overloadAt     clock.Local
 }
 
-func (monitor *Monitor) isQuiet(now clock.Local) bool { return now.Sub(monitor.busyAt) >= quietDelay }
+// findSharedDelay returns the longest delay that more relays report than the fault bound allows to be faulty.
+// So it never exceeds those of all honest relays. A relay that has not reported counts with fallback.
+func (monitor *Monitor) findSharedDelay(now clock.Local, getDelay func(wire.Delays) time.Duration, fallback time.Duration) time.Duration {
+	members := monitor.Roster
+	delays := make([]time.Duration, 0, members.RelayCount())
+	for rank := range members.RelayCount() {
+		switch relay := members.Relay(rank); {
+		case monitor.isOffline(now, relay):
+		case monitor.standings[relay].delays.Transit == 0:
+			delays = append(delays, fallback)
+		default:
+			delays = append(delays, getDelay(monitor.standings[relay].delays))
+		}
+	}
+	slices.Sort(delays)
+	return delays[int((1-schedule.ComputeAbsenceLimit(members))*float64(len(delays)-1))]
+}
+
+// computeSlotExtension keeps the present extension until the relays have reported.
+func (monitor *Monitor) computeSlotExtension(now clock.Instant) time.Duration {
+	guard, present := roster.ToDuration(monitor.Roster.Parameters.GuardMs), monitor.Availability.GetNewest(now.Network).SlotExtension()
+	sumDelays := func(delays wire.Delays) time.Duration {
+		return delays.Transit.Duration() + delays.Scheduling.Duration()
+	}
+	return min(max(monitor.findSharedDelay(now.Local, sumDelays, guard+present)-guard, 0), schedule.MaxSlotExtension)
+}
+
+// updateStride returns the stride of the next bitmap. An alert suspends the quiet stride, at which probes would take that much longer.
+func (monitor *Monitor) updateStride(now clock.Local) int {
+	state, parameters := &monitor.pace, monitor.Roster.Parameters
+	delay := monitor.findSharedDelay(now, func(delays wire.Delays) time.Duration { return delays.Scheduling.Duration() }, 0)
+	if needed := min(1+int(delay/strideDelay), availability.MaxOverloadStride); needed >= state.overloadStride {
+		state.overloadStride, state.overloadAt = needed, now
+	} else if now.Sub(state.overloadAt) >= strideHoldDuration {
+		state.overloadStride, state.overloadAt = state.overloadStride-1, now
+	}
+	switch {
+	case monitor.isQuiet(now) && !monitor.isAlert():
+		return parameters.GetQuietStride()
+	case parameters.MergeWindow > 1:
+		return 1 // Relays delay the copies of a window only by rounds or by quiet strides.
+	}
+	return state.overloadStride
+}
+
+func (monitor *Monitor) isQuiet(now clock.Local) bool {
+	return now.Sub(monitor.pace.busyAt) >= quietDelay
+}
+
+// getTransitTimeout returns the time for an order or a report to arrive.
+func (monitor *Monitor) getTransitTimeout(now clock.Network) time.Duration {
+	return minTransitTimeout + monitor.Availability.GetSlotExtension(now)
+}

@@ -99,14 +99,17 @@ func (monitor *Monitor) getOrAddCohort(order *wire.PathOrder) *cohort {
 }
 
 // recordReport marks the probes that a relay has mixed. Only its first report of a duty counts.
-// Delayed reports are not judged at once, because they are out of order.
+// Reports arrive in any order, so an edge is judged once both of its ends have reported.
 func (monitor *Monitor) recordReport(now clock.Local, from roster.Index, report wire.DutyReport) {
 	key := duty{report.Round, from, uint32(report.Layer)}
 	for reported := monitor.awaited[key]; reported != nil; reported = reported.previousInDuty {
 		reported.hasReport = true
 		_, reported.isConfirmed = slices.BinarySearch(report.Digests, reported.digest)
-		if monitor.reportDelay == 0 && (reported.parent == nil || reported.parent.isConfirmed) {
+		if reported.parent == nil || reported.parent.isConfirmed {
 			monitor.judgeEdge(now, reported)
+		}
+		if reported.isConfirmed && reported.child != nil && reported.child.hasReport {
+			monitor.judgeEdge(now, reported.child)
 		}
 	}
 	delete(monitor.awaited, key)
@@ -135,7 +138,7 @@ func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete
 	for ; open.judgedLayerCount < parameters.Fanout.LayerCount(); open.judgedLayerCount++ {
 		lastLayer := min(open.judgedLayerCount+2, parameters.Fanout.LayerCount())
 		round, _ := open.timing.GetRound(lastLayer, parameters.GetDelayLayer())
-		if now.Network < monitor.schedule.GetSlot(round, lastLayer).End.Add(monitor.getTransitTimeout(now.Network)+monitor.reportDelay) {
+		if now.Network < monitor.schedule.GetSlot(round, lastLayer).End.Add(monitor.getTransitTimeout(now.Network)+monitor.heartbeatInterval) {
 			return false
 		}
 		for _, judged := range open.probes {
@@ -163,7 +166,7 @@ func (monitor *Monitor) judgeEdge(now clock.Local, receiver *hop) {
 	}
 	if !hasArrived {
 		if !sender.isOnProbation && !receiver.isOnProbation {
-			monitor.recordDispute(now, receiver.emitter, [roleCount]roster.Index{sender.relay, receiver.relay}, class)
+			monitor.recordDispute(now, monitor.schedule.GetSlot(receiver.round, int(receiver.layer)).Start, receiver.emitter, [roleCount]roster.Index{sender.relay, receiver.relay}, class)
 		}
 		return
 	}

@@ -217,7 +217,7 @@ func TestCoverMergesToo(t *testing.T) {
 func TestQuietNetworkSkipsRoundsUntilItsBitmapIsOld(t *testing.T) {
 	t.Parallel()
 	network := newMergeNetwork(t)
-	findings := availability.Findings{IssuedAt: network.now.Add(-10 * time.Second), IsQuiet: true}
+	findings := availability.Findings{IssuedAt: network.now.Add(-10 * time.Second), Stride: 255}
 	for _, member := range network.relays {
 		member.Availability.Add(network.now, availability.SignBitmap(network.Roster, network.Keys[0].Identity, findings))
 	}

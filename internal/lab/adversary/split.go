@@ -130,7 +130,7 @@ func (directory *splitDirectory) HandlePacket(now clock.Local, from roster.Index
 func (directory *splitDirectory) buildFindings(now clock.Local, epoch chain.EpochID) availability.Findings {
 	findings := availability.Findings{Epoch: epoch, Signer: directory.config.Self, AuditLevel: availability.MaxAuditLevel}
 	for member := range roster.Index(directory.config.Roster.MemberCount()) {
-		if now.Sub(directory.heardAt[member]) > 2*availability.HeartbeatInterval && member != findings.Signer {
+		if now.Sub(directory.heardAt[member]) > 3*availability.GetHeartbeatInterval(directory.config.Roster) && member != findings.Signer {
 			findings.Absent = append(findings.Absent, member)
 		}
 	}

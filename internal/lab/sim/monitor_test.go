@@ -61,17 +61,15 @@ func (recorder *statusRecorder) Tick(now clock.Local) {
 	}
 }
 
-// directoryCounter counts the heartbeats and reports that its node receives.
+// directoryCounter counts the heartbeats that its node receives.
 type directoryCounter struct {
 	node.Core
-	heartbeatCount, reportCount *atomic.Int64
+	heartbeatCount *atomic.Int64
 }
 
 func (core directoryCounter) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
-	if packet.Heartbeat != nil && len(packet.Heartbeat.Reports) == 0 {
+	if packet.Heartbeat != nil {
 		core.heartbeatCount.Add(1)
-	} else if packet.Heartbeat != nil {
-		core.reportCount.Add(1)
 	}
 	core.Core.HandlePacket(now, from, packet)
 }
@@ -79,8 +77,8 @@ func (core directoryCounter) HandlePacket(now clock.Local, from roster.Index, pa
 // monitoredRun has the statuses of one peer that no fault hits, by second of the workload.
 type monitoredRun struct {
 	*Result
-	statuses                    []node.Status
-	heartbeatCount, reportCount atomic.Int64
+	statuses       []node.Status
+	heartbeatCount atomic.Int64
 }
 
 func runMonitoredPlan(t *testing.T, plan *scenario.Plan) *monitoredRun {
@@ -94,14 +92,14 @@ func runMonitoredPlan(t *testing.T, plan *scenario.Plan) *monitoredRun {
 			recorder.Core = core
 			return recorder
 		}
-		return directoryCounter{core, &run.heartbeatCount, &run.reportCount}
+		return directoryCounter{core, &run.heartbeatCount}
 	}})
 	run.statuses = recorder.statuses[int(plan.WarmUp):]
 	assertPromisesHold(t, run.Report)
 	return run
 }
 
-func TestCrashedRelaysAreLeftOutSoonAndReportsReplaceHeartbeats(t *testing.T) {
+func TestCrashedRelaysAreLeftOutSoonWithOneHeartbeatPerSecond(t *testing.T) {
 	t.Parallel()
 	const crashCount, firstCrashSecond = 12, 10
 	text := mergingNetwork + "[[phase]]\nduration_s = 35\nrate = 5\npayload_size = 64\n"
@@ -119,11 +117,12 @@ func TestCrashedRelaysAreLeftOutSoonAndReportsReplaceHeartbeats(t *testing.T) {
 		}
 		totalSeconds += secondCount
 	}
-	if mean := float64(totalSeconds) / crashCount; mean > 7.25 {
-		t.Errorf("senders avoided a crashed relay after %.1f s on average; expected at most 7.25 s", mean)
+	if mean := float64(totalSeconds) / crashCount; mean > 5.5 {
+		t.Errorf("senders avoided a crashed relay after %.1f s on average; expected at most 5.5 s", mean)
 	}
-	if heartbeatCount, reportCount := run.heartbeatCount.Load(), run.reportCount.Load(); heartbeatCount > reportCount/4 {
-		t.Errorf("the directory received %d heartbeats; expected at most a quarter of its %d reports", heartbeatCount, reportCount)
+	t.Logf("mean %.1f s", float64(totalSeconds)/crashCount)
+	if limit := int64(plan.PeerCount * (int(plan.WarmUp) + len(run.statuses))); run.heartbeatCount.Load() > limit {
+		t.Errorf("the directory received %d heartbeats; expected at most %d, which is one per relay and second", run.heartbeatCount.Load(), limit)
 	}
 }
 

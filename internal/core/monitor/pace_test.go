@@ -1,9 +1,11 @@
 package monitor_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -47,5 +49,40 @@ func TestRestartedMonitorKeepsTheExtensionUntilRelaysReport(t *testing.T) {
 	f.restart()
 	if f.run(10); f.getBitmap().Serial() == serial || f.getBitmap().SlotExtension() != extension {
 		t.Errorf("bitmap %d has the extension %v; expected a bitmap after %d with %v", f.getBitmap().Serial(), f.getBitmap().SlotExtension(), serial, extension)
+	}
+}
+
+func useStrides(parameters *roster.Parameters) { parameters.QuietSkipCount = 9 }
+
+func TestStrideRisesWithTheOverloadAndFallsInSteps(t *testing.T) {
+	f := newFixtureWithRelays(t, memberCount, useStrides)
+	f.Availability.SetBroadcastRate(availability.BusyRate)
+	f.reportDelays(34, time.Second)
+	if f.run(2); f.getBitmap().Stride() != 1 {
+		t.Errorf("the stride is %d while 34 relays are overloaded; expected 1", f.getBitmap().Stride())
+	}
+	f.reportDelays(memberCount, time.Second)
+	var strides []int
+	for range 20 {
+		f.run(1)
+		strides = append(strides, f.getBitmap().Stride())
+		f.reportDelays(0, 0)
+	}
+	if expected := []int{availability.MaxOverloadStride, 2, 1}; !slices.Equal(slices.Compact(slices.Clone(strides)), expected) || strides[4] != expected[0] {
+		t.Errorf("the strides by second are %v; expected %v, with the first for at least 5 s", strides, expected)
+	}
+}
+
+func TestAlertSuspendsTheQuietStride(t *testing.T) {
+	f := newFixtureWithRelays(t, memberCount, useStrides)
+	if f.run(60); f.getBitmap().Stride() != 10 {
+		t.Fatalf("the stride of a quiet network is %d; expected 10", f.getBitmap().Stride())
+	}
+	f.isLost = dropAtColluders
+	if f.run(60); f.countLeftOut(80, 99) < 18 {
+		t.Errorf("%d of 20 droppers are left out after a minute; expected at least 18", f.countLeftOut(80, 99))
+	}
+	if f.run(60); f.getBitmap().Stride() != 10 {
+		t.Errorf("the stride after the exclusions is %d; expected 10", f.getBitmap().Stride())
 	}
 }
