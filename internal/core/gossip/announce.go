@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"treecast/internal/core/inbox"
@@ -108,6 +109,7 @@ func (gossip *Gossip) announce(now clock.Local, neighbor *link) {
 		PushLimit:    gossip.getPushLimit(neighbor),
 		Epoch:        gossip.Inbox.Chain.Epoch().ID(),
 		Height:       gossip.Inbox.Chain.Head().Height,
+		UplinkLoad:   uint8(gossip.loads.own * math.MaxUint8),
 		HopSuccess:   gossip.environment.HopSuccess,
 		RosterSerial: gossip.Rosters.GetNewest().Serial,
 	}
@@ -121,7 +123,7 @@ func (gossip *Gossip) announce(now clock.Local, neighbor *link) {
 // dialer skips what the acceptor has offered. The acceptor skips nothing, so that the dialer can audit it.
 func (gossip *Gossip) addOffers(now clock.Local, neighbor *link) bool {
 	a := &neighbor.announcer
-	if !gossip.hasOffersFor(a) {
+	if !gossip.hasOffersFor(a) || len(neighbor.pushes.queued) > 0 { // An offer ahead of its push would cause a duplicate.
 		return false
 	}
 	entries, previousCount := gossip.Inbox.ListEntries(a.lastSerial), len(a.unsettled)

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"treecast/internal/core/inbox"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
@@ -12,19 +13,29 @@ const (
 	frameOverhead = 130
 	// segmentOverheadDivisor gives the headers of further segments: 52 bytes for each 1,248 or more.
 	segmentOverheadDivisor = 24
+	// offerSize is about the size of an offer or a request.
+	offerSize = 9
 	// handshakeSize is about what a node receives to open a link.
 	handshakeSize = 3000
 )
 
-// chargeFrame counts a frame against the download budget, before it can cause further requests.
-func (gossip *Gossip) chargeFrame(neighbor *link, frame *wire.Frame) {
+func addSegmentHeaders(size int) int { return size + size/segmentOverheadDivisor }
+
+// chargeFrame counts a frame against the download budget, before it can cause further requests, and its
+// acknowledgments, one header for every two segments, against the uplink.
+func (gossip *Gossip) chargeFrame(now clock.Local, neighbor *link, frame *wire.Frame) {
+	for _, body := range frame.Bodies {
+		if body != nil {
+			gossip.Uplink.Spend(now, uplink.ClassControl, len(body.Bytes())/(2*segmentOverheadDivisor))
+		}
+	}
 	budget := &gossip.Inbox.Budget
 	if !budget.IsLimited() {
 		return
 	}
-	addHeaders := func(size int) int { return size + size/segmentOverheadDivisor + frameOverhead }
+	addHeaders := func(size int) int { return addSegmentHeaders(size) + frameOverhead }
 	requestedSize := 0
-	if len(frame.Bodies) > 0 && len(frame.Bodies) <= len(neighbor.puller.requests) {
+	if len(frame.Bodies) > 0 && len(frame.Bodies) <= len(neighbor.getAnsweredQueue(frame).requests) {
 		requestedSize = addHeaders((&wire.Frame{Bodies: frame.Bodies}).Size())
 		budget.ChargeBytes(inbox.TrafficBodies, requestedSize)
 	} else if frame.Lists != nil && !neighbor.lists.requested.IsEmpty() {

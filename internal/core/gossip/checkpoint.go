@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/core/follower"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
@@ -83,7 +84,7 @@ func (gossip *Gossip) announceNewHead(now clock.Local) {
 	isCommon := gossip.isHeadCommon(now)
 	for _, neighbor := range gossip.links {
 		isDue := neighbor.status.Height < head.Height && (!isCommon || !gossip.hasOffersFor(&neighbor.announcer))
-		if gossip.sendEpoch(neighbor); neighbor.announcer.hasHello && (!gossip.isOnSameEpoch(neighbor) || isDue) {
+		if gossip.sendEpoch(now, neighbor); neighbor.announcer.hasHello && (!gossip.isOnSameEpoch(neighbor) || isDue) {
 			gossip.announce(now, neighbor)
 		}
 	}
@@ -99,14 +100,14 @@ func (gossip *Gossip) isHeadCommon(now clock.Local) bool {
 }
 
 // sendEpoch gives a neighbor the epoch if it lacks that, and then the loss, which needs the epoch to be verified.
-func (gossip *Gossip) sendEpoch(neighbor *link) {
+func (gossip *Gossip) sendEpoch(now clock.Local, neighbor *link) {
 	loss, state := gossip.Inbox.GetLoss(), &neighbor.heads
 	if (loss.Head.Epoch != state.sentLossEpoch || loss.Head.ReplicatedTime != state.sentLossTime) && gossip.isOnSameEpoch(neighbor) {
 		state.sentLossEpoch, state.sentLossTime = loss.Head.Epoch, loss.Head.ReplicatedTime
-		gossip.sendAlone(neighbor, &wire.Frame{Epoch: loss.Epoch.Bytes(), Loss: new(loss.Head)})
+		gossip.sendAlone(now, neighbor, &wire.Frame{Epoch: loss.Epoch.Bytes(), Loss: new(loss.Head)})
 	}
 	if gossip.isOnSameEpoch(neighbor) {
-		gossip.sendForks(neighbor)
+		gossip.sendForks(now, neighbor)
 	}
 	if epoch := gossip.Inbox.Chain.Epoch(); neighbor.hasStatus && epoch.ID() > max(neighbor.status.Epoch, neighbor.heads.sentEpoch) {
 		neighbor.heads.sentEpoch, gossip.getFrame(neighbor).Epoch = epoch.ID(), epoch.Bytes()
@@ -114,16 +115,16 @@ func (gossip *Gossip) sendEpoch(neighbor *link) {
 }
 
 // sendForks gives a neighbor the latest conflict, and an outbound one the heads that only its resumptions can contradict.
-func (gossip *Gossip) sendForks(neighbor *link) {
+func (gossip *Gossip) sendForks(now clock.Local, neighbor *link) {
 	state := &neighbor.heads
 	if conflict := gossip.Inbox.GetConflict(); conflict.Abandoned.Time != state.sentConflictTime {
 		state.sentConflictTime = conflict.Abandoned.Time
-		gossip.sendAlone(neighbor, &wire.Frame{Loss: new(conflict.Abandoned), Rival: new(conflict.Rival)})
+		gossip.sendAlone(now, neighbor, &wire.Frame{Loss: new(conflict.Abandoned), Rival: new(conflict.Rival)})
 	}
 	for head := range gossip.Inbox.ListUncomparedHeads() {
 		if neighbor.isOutbound && head.Time > state.sentSkipTime {
 			state.sentSkipTime = head.Time
-			gossip.sendAlone(neighbor, &wire.Frame{Loss: new(*head)})
+			gossip.sendAlone(now, neighbor, &wire.Frame{Loss: new(*head)})
 		}
 	}
 }
@@ -165,7 +166,7 @@ func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wi
 		state.requestedAt = 0
 	}
 	if frame.Status != nil || frame.Heads != nil || frame.Epoch != nil {
-		gossip.sendEpoch(neighbor)
+		gossip.sendEpoch(now.Local, neighbor)
 		gossip.pullHead(now.Local)
 	}
 	return nil
@@ -219,8 +220,8 @@ func (gossip *Gossip) serveHeads(now clock.Local, neighbor *link, after chain.He
 		reply.addCheckpoint(checkpoint)
 		state.servedHeight = checkpoint.Height
 	}
-	gossip.Uplink.Spend(now, reply.size)
-	gossip.sendAlone(neighbor, &wire.Frame{Heads: &reply.CheckpointReply})
+	gossip.Uplink.Spend(now, uplink.ClassControl, addSegmentHeaders(reply.size))
+	gossip.sendAlone(now, neighbor, &wire.Frame{Heads: &reply.CheckpointReply})
 }
 
 // pullHead requests the newer checkpoints from one neighbor, unless a request that may still be answered in time is open.

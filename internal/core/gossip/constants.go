@@ -51,8 +51,8 @@ const (
 	repeatInterval = 5 * time.Second
 	// sweepInterval is the period of timeouts, dialing and progress.
 	sweepInterval = 250 * time.Millisecond
-	// serveRetryInterval is the period of serving while bodies wait for the uplink.
-	serveRetryInterval = 10 * time.Millisecond
+	// readRetryInterval is the period of serving while replies wait for the disk.
+	readRetryInterval = 10 * time.Millisecond
 
 	// A request times out after requestTimeoutFactor times the mean reply latency.
 	requestTimeoutFactor = 4
@@ -73,8 +73,6 @@ const (
 	// A link that misses a request is a last resort for a penalty that doubles.
 	minPenalty = 2 * time.Second
 	maxPenalty = time.Minute
-	// maxHistoryDelay is about the most by which history delays a new message on one link.
-	maxHistoryDelay = minRequestTimeout / 3
 	// wantLifetime is how long the failures of a download are remembered. It exceeds the time for which they bar a peer.
 	wantLifetime = 4 * maxRequestTimeout
 	// A node counts as downloading while minDownloadLinkCount links have open requests.

@@ -5,7 +5,6 @@ import (
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
@@ -16,17 +15,8 @@ func (gossip *Gossip) SetDirectoryPeers(peers []roster.Index) { gossip.directory
 
 func (gossip *Gossip) isDirectory() bool { return len(gossip.directoryPeers) > 0 }
 
-// getBodyCost returns the bytes of the uplink's budget that a body takes. A directory gives gossip
-// only half of its uplink, because a queue there would hold up the checkpoints.
-func (gossip *Gossip) getBodyCost(body *message.Message) int {
-	if gossip.isDirectory() {
-		return 2 * len(body.Bytes())
-	}
-	return len(body.Bytes())
-}
-
 // directoryWindow bounds the open requests to a directory, so that those of all its neighbors take less than a request
-// timeout of that half. It is otherwise asked the most, because it polls and announces the most often.
+// timeout. It is otherwise asked the most, because it polls and announces the most often.
 const directoryWindow = 2
 
 // isSparedDirectory reports whether peer is a directory, in a network where most neighbors are none.
@@ -42,10 +32,10 @@ func (gossip *Gossip) isDirectoryPeer(peer roster.Index) bool {
 
 // SendToDirectory sends payload on the newest link to peer, and returns false if there is none.
 // An older link may be one that the peer has lost in a restart.
-func (gossip *Gossip) SendToDirectory(peer roster.Index, payload []byte) bool {
+func (gossip *Gossip) SendToDirectory(now clock.Local, peer roster.Index, payload []byte) bool {
 	for _, neighbor := range slices.Backward(gossip.links) {
 		if neighbor.peer == peer && neighbor.announcer.hasHello {
-			gossip.sendAlone(neighbor, &wire.Frame{DirectoryMessage: payload})
+			gossip.sendAlone(now, neighbor, &wire.Frame{DirectoryMessage: payload})
 			return true
 		}
 	}

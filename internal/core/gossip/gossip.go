@@ -2,9 +2,9 @@
 //
 // A released message is first pushed to a small share of the members (push.go).
 // Each side of a link offers its new messages by salted short IDs (announce.go). The other side
-// queues those that it lacks (offer.go), and pulls each from one neighbor (pull.go, serve.go).
+// queues those that it lacks (offer.go), and pulls each from one neighbor (pull.go, balance.go, serve.go).
 // Checkpoints are pulled likewise (checkpoint.go, list.go). They name what the offers have
-// missed, and catch-up is the download of that.
+// missed, and catch-up is the download of that (history.go).
 //
 // What a neighbor says only selects whom to ask: no promise rests on it. Nothing here can tell
 // which messages are the node's own.
@@ -73,6 +73,7 @@ type Gossip struct {
 	earlierSerial uint64
 	heads         headState
 	intake        intake
+	loads         loadMeter
 	// inboundRefilledAt is when each member may open maxInboundBurstCount links again.
 	inboundRefilledAt recent.Map[roster.Index, clock.Local]
 
@@ -88,10 +89,6 @@ type Gossip struct {
 	nextAnnounceAt clock.Local
 	nextServeAt    clock.Local
 	nextRepeatAt   clock.Local
-	// isUplinkAwaited: since the last serveAll, an answer has waited for the uplink's budget.
-	isUplinkAwaited bool
-	// bulkSentAt is when the uplink has carried the last reply of lists or roster entries.
-	bulkSentAt clock.Local
 	// Until activeUntil, links may have offers to send. flushedSerial is the inbox's last serial at the last Flush.
 	activeUntil   clock.Local
 	flushedSerial uint64
@@ -101,7 +98,7 @@ type Gossip struct {
 func New(config Config, now clock.Local) *Gossip {
 	return &Gossip{
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
-		dialer: newDialer(config, now), wants: map[message.ShortID]*want{}, heads: headState{retryAt: clock.Never},
+		dialer: newDialer(config, now), wants: map[message.ShortID]*want{}, heads: headState{retryAt: clock.Never}, loads: loadMeter{reference: 1},
 		earlierSerial:     config.Inbox.Log.StoredProgress().RosterSerial,
 		inboundRefilledAt: recent.Map[roster.Index, clock.Local]{Capacity: inboundPeerCapacity},
 	}
@@ -124,12 +121,13 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.nextSweepAt = getNextMultiple(now.Local, gossip.startedAt, sweepInterval)
 		gossip.auditLinks(now.Local)
 		gossip.expireRequests(now.Local)
+		gossip.measureLoads(now.Local)
 		gossip.pullFromAll(now.Local)
 		gossip.pullHead(now.Local)
 		gossip.updateCurrent(now)
 		gossip.pullLists(now.Local)
 		gossip.pullRoster(now.Local)
-		gossip.renewAllowances(now)
+		gossip.renewAllowances(now.Local)
 		gossip.measureBacklog(now.Local)
 		gossip.repeatOffers(now.Local)
 		gossip.dialNeighbors(now.Local)
@@ -145,10 +143,6 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 			gossip.announceIfDue(now.Local, neighbor)
 		}
 	}
-	if now.Local >= gossip.nextServeAt {
-		gossip.nextServeAt = clock.Never
-		gossip.serveAll(now)
-	}
 }
 
 // HandleFrame processes a frame, and closes the link if it breaks the protocol.
@@ -158,15 +152,12 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 		return
 	}
 	neighbor.heardAt = now.Local
-	gossip.chargeFrame(neighbor, frame)
+	gossip.chargeFrame(now.Local, neighbor, frame)
 	if !gossip.chargeWork(neighbor, frame) || gossip.applyFrame(now, neighbor, frame) != nil {
 		gossip.closeLink(neighbor, counter.LinkClosedProtocolError)
 		return
 	}
-	if gossip.checkRoster(now); neighbor.work.allowsPull() || len(frame.Requests) > 0 {
-		gossip.serve(now, neighbor, wire.MaxRequestCount)
-	}
-	if neighbor.work.allowsPull() {
+	if gossip.checkRoster(now); neighbor.work.allowsPull() {
 		gossip.pull(now.Local, neighbor, wire.MaxRequestCount)
 	}
 	gossip.exchangeBitmaps(now, neighbor, frame)
@@ -184,9 +175,9 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 	}
 	// Requests precede the Status that settles their offers, and checkpoints the offers that they decide.
 	return errors.Join(
-		gossip.handleRequests(neighbor, frame.Requests),
+		gossip.handleRequests(now.Local, neighbor, frame.Requests),
 		gossip.handleStatus(now.Local, neighbor, frame.Status),
-		gossip.handleBodies(now, neighbor, frame.Bodies),
+		gossip.handleBodies(now, neighbor, frame),
 		gossip.handlePushes(now, neighbor, frame.Pushes),
 		gossip.exchangeHeads(now, neighbor, frame),
 		gossip.exchangeLists(now, neighbor, frame),
@@ -209,36 +200,48 @@ func (gossip *Gossip) ScreenReleases(now clock.Instant, messages []*message.Mess
 // Release adds a message that ScreenReleases has passed, or one of this node's public channels, and pushes it if it is new.
 func (gossip *Gossip) Release(now clock.Instant, released *message.Message) {
 	if !gossip.isDiskBehind() && gossip.Inbox.Add(now, released) == inbox.ResultAdded {
-		gossip.pushCopies(now, released, GetLeafCopyCount(gossip.Roster), len(gossip.links), nil)
+		gossip.pushCopies(now.Local, released, GetLeafCopyCount(gossip.Roster), len(gossip.links), nil)
 	}
 }
 
-// Flush reacts to what the inbox has gained since the last call, from whichever source, and
-// hands the frames under construction to the output.
+// Flush reacts to what the inbox has gained since the last call, from whichever source, serves
+// what the uplink has room for, and hands the frames under construction to the output.
 func (gossip *Gossip) Flush(now clock.Local) {
 	if serial := gossip.Inbox.GetLastSerial(); serial != gossip.flushedSerial {
 		gossip.flushedSerial = serial
 		gossip.markActive(now)
 	}
 	gossip.announceNewHead(now)
+	gossip.serveWaiting(now)
 	for _, neighbor := range gossip.pendingLinks {
 		gossip.piggybackAnnouncement(now, neighbor)
-		gossip.flushLink(neighbor)
+		gossip.flushLink(now, neighbor)
 	}
 	clear(gossip.pendingLinks)
 	gossip.pendingLinks = gossip.pendingLinks[:0]
 }
 
-func (gossip *Gossip) flushLink(neighbor *link) {
-	if neighbor.pending != nil {
-		gossip.Output.Frames = append(gossip.Output.Frames, wire.AddressedFrame{Link: neighbor.id, Frame: neighbor.pending})
-		neighbor.pending = nil
+// flushLink sends the history in a frame of its own, behind the new messages.
+func (gossip *Gossip) flushLink(now clock.Local, neighbor *link) {
+	if frame := neighbor.pending; frame != nil && !frame.IsEmpty() {
+		gossip.sendFrame(now, neighbor, frame)
 	}
+	if len(neighbor.pendingHistory) > 0 {
+		gossip.sendFrame(now, neighbor, &wire.Frame{Bodies: neighbor.pendingHistory, IsHistory: true})
+	}
+	neighbor.pending, neighbor.pendingHistory = nil, nil
 }
 
 // sendAlone sends a frame that is too large to share with other parts.
-func (gossip *Gossip) sendAlone(neighbor *link, frame *wire.Frame) {
-	gossip.flushLink(neighbor)
+func (gossip *Gossip) sendAlone(now clock.Local, neighbor *link, frame *wire.Frame) {
+	gossip.flushLink(now, neighbor)
+	gossip.sendFrame(now, neighbor, frame)
+}
+
+// sendFrame charges the uplink with all but the replies, which are charged as they are built.
+func (gossip *Gossip) sendFrame(now clock.Local, neighbor *link, frame *wire.Frame) {
+	size := offerSize*(len(frame.Offers)+len(frame.Requests)) + len(frame.DirectoryMessage) + len(frame.Bitmap)
+	gossip.Uplink.Spend(now, uplink.ClassControl, frameOverhead+addSegmentHeaders(size))
 	gossip.Output.Frames = append(gossip.Output.Frames, wire.AddressedFrame{Link: neighbor.id, Frame: frame})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
@@ -33,7 +34,7 @@ func (gossip *Gossip) exchangeLists(now clock.Instant, neighbor *link, frame *wi
 	}
 	if frame.ListRequest != nil {
 		state.unanswered = frame.ListRequest
-		gossip.serveLists(now.Local, neighbor)
+		gossip.scheduleServe(now.Local)
 	}
 	if frame.Lists != nil {
 		if !gossip.receiveCheckpoints(now, frame.Lists) || !frame.Lists.Checkpoints[0].Listed.Contains(state.requested.First) {
@@ -51,17 +52,17 @@ func (gossip *Gossip) isListOverdue(now clock.Local, state *listLink) bool {
 	return now.Sub(state.requestedAt) > 2*gossip.getRequestTimeout()
 }
 
-// serveLists answers the link's request when the uplink has room.
-func (gossip *Gossip) serveLists(now clock.Local, neighbor *link) {
-	if neighbor.lists.unanswered == nil || gossip.awaitUplink(now) {
-		return
+// serveLists answers the link's request, and reports whether it has.
+func (gossip *Gossip) serveLists(now clock.Local, neighbor *link) bool {
+	if neighbor.lists.unanswered == nil {
+		return false
 	}
 	var reply checkpointReply
 	for remaining := *neighbor.lists.unanswered; !remaining.IsEmpty() && !reply.isFull(); {
 		checkpoint, err := gossip.Inbox.Chain.LoadCheckpoint(remaining.First)
 		if err != nil && reply.size == 0 {
-			gossip.scheduleServeRetry(now)
-			return
+			gossip.scheduleServe(now.Add(readRetryInterval))
+			return false
 		}
 		if checkpoint == nil {
 			break
@@ -70,8 +71,9 @@ func (gossip *Gossip) serveLists(now clock.Local, neighbor *link) {
 		remaining.First = checkpoint.Listed.End
 	}
 	neighbor.lists.unanswered = nil
-	gossip.spendBulk(now, reply.size)
-	gossip.sendAlone(neighbor, &wire.Frame{Lists: &reply.CheckpointReply})
+	gossip.Uplink.Spend(now, uplink.ClassHistory, addSegmentHeaders(reply.size))
+	gossip.sendAlone(now, neighbor, &wire.Frame{Lists: &reply.CheckpointReply})
+	return true
 }
 
 // pullLists requests the checkpoints above the floor that the node lacks: first those that hold up new messages, then the oldest.

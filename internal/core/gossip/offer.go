@@ -75,10 +75,10 @@ func (gossip *Gossip) settleEarlierOffer(r *receiver, wanted *want) {
 
 // pullOffers requests the link's offers, oldest first, until window requests are open.
 func (gossip *Gossip) pullOffers(now clock.Local, neighbor *link, window int) {
-	r, isIdle := &neighbor.receiver, len(neighbor.puller.requests) == 0
+	r, isIdle, delay := &neighbor.receiver, neighbor.countRequests() == 0, gossip.getRequestDelay(neighbor)
 	for index := range r.offers {
 		queued := &r.offers[index]
-		if !queued.want.isDone && (len(neighbor.puller.requests) >= window || !gossip.pullOffer(now, neighbor, queued, isIdle)) {
+		if !queued.want.isDone && (len(neighbor.puller.requests) >= window || now.Sub(queued.receivedAt) < delay || !gossip.pullOffer(now, neighbor, queued, isIdle)) {
 			break
 		}
 		if queued.want != nil && queued.want.isDone {
@@ -107,7 +107,7 @@ func (gossip *Gossip) pullOffer(now clock.Local, neighbor *link, queued *offer, 
 		return false
 	}
 	if need != inbox.NeedNone {
-		gossip.sendRequest(now, neighbor, queued.want, wire.Request{OfferNumber: queued.number})
+		gossip.sendRequest(now, neighbor, &neighbor.puller.requestQueue, queued.want, wire.Request{OfferNumber: queued.number})
 	}
 	gossip.settleOffer(queued)
 	return true
@@ -120,7 +120,7 @@ func (gossip *Gossip) hasRoomForOffer(hasToken bool) bool {
 
 func (gossip *Gossip) countRequests() (count int) {
 	for _, neighbor := range gossip.links {
-		count += len(neighbor.puller.requests)
+		count += neighbor.countRequests()
 	}
 	return count
 }

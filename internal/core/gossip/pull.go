@@ -16,17 +16,17 @@ import (
 // maxScannedCount bounds the listed messages that one pull considers in one range.
 const maxScannedCount = 1024
 
-// puller is the requesting side of a link.
+// puller is the side of a link that requests new messages.
 type puller struct {
-	requests []request // unanswered, oldest first
-	window   int
-	// historyWindow bounds the open requests while history is added. minLatency is that of the fastest reply.
-	historyWindow int
-	minLatency    time.Duration
-	hasSupplied   bool
-	penalty       time.Duration
-	penaltyUntil  clock.Local
+	requestQueue
+	window       int
+	hasSupplied  bool
+	penalty      time.Duration
+	penaltyUntil clock.Local
 }
+
+// requestQueue has unanswered requests, oldest first. The neighbor answers them in that order.
+type requestQueue struct{ requests []request }
 
 type request struct {
 	want       *want
@@ -35,14 +35,36 @@ type request struct {
 }
 
 // getRequestAge returns how long the oldest request has been open, or 0.
-func (p *puller) getRequestAge(now clock.Local) time.Duration {
-	if len(p.requests) == 0 {
+func (queue *requestQueue) getRequestAge(now clock.Local) time.Duration {
+	if len(queue.requests) == 0 {
 		return 0
 	}
-	return now.Sub(p.requests[0].sentAt)
+	return now.Sub(queue.requests[0].sentAt)
 }
 
-func (p *puller) isTimedOut() bool { return len(p.requests) > 0 && p.requests[0].isTimedOut }
+func (queue *requestQueue) isTimedOut() bool {
+	return len(queue.requests) > 0 && queue.requests[0].isTimedOut
+}
+
+// countAwaited returns the number of requests that are expected to be answered soon.
+func (queue *requestQueue) countAwaited() int {
+	if queue.isTimedOut() {
+		return 0
+	}
+	return len(queue.requests)
+}
+
+func (neighbor *link) countRequests() int {
+	return len(neighbor.puller.requests) + len(neighbor.history.requests)
+}
+
+// getAnsweredQueue returns the requests that the Bodies of frame answer.
+func (neighbor *link) getAnsweredQueue(frame *wire.Frame) *requestQueue {
+	if frame.IsHistory {
+		return &neighbor.history.requestQueue
+	}
+	return &neighbor.puller.requestQueue
+}
 
 func (p *puller) penalize(now clock.Local) {
 	if now.Sub(p.penaltyUntil) > maxPenalty {
@@ -64,27 +86,36 @@ func (gossip *Gossip) isDiskBehind() bool {
 }
 
 func (gossip *Gossip) isDownloading() bool {
-	return gossip.countLinks(func(l *link) bool { return len(l.puller.requests) > 0 }) >= minDownloadLinkCount
+	return gossip.countLinks(func(l *link) bool { return len(l.puller.requests)+l.history.countAwaited() > 0 }) >= minDownloadLinkCount
 }
 
 // expireRequests lets other links request what is overdue, and forgets the wants that nothing refers to.
 func (gossip *Gossip) expireRequests(now clock.Local) {
 	timeout := gossip.getRequestTimeout()
 	for _, neighbor := range gossip.links {
-		p := &neighbor.puller
-		if p.getRequestAge(now) <= timeout || p.requests[len(p.requests)-1].isTimedOut {
-			continue
+		if gossip.expireQueue(now, neighbor, &neighbor.puller.requestQueue, timeout) {
+			neighbor.puller.penalize(now)
 		}
-		p.penalize(now)
-		gossip.Counters[counter.RequestTimedOut] += uint64(len(p.requests))
-		for index := range p.requests { // Bodies come in order, so the later ones wait too.
-			p.requests[index].isTimedOut = true
-			p.requests[index].want.recordFailure(now, neighbor)
+		if gossip.expireQueue(now, neighbor, &neighbor.history.requestQueue, timeout+historyExtraTimeout) {
+			neighbor.history.window = 1
 		}
 	}
 	maps.DeleteFunc(gossip.wants, func(_ message.ShortID, wanted *want) bool {
 		return wanted.referenceCount == 0 && now.Sub(wanted.changedAt) > wantLifetime
 	})
+}
+
+// expireQueue times out all requests once the oldest is overdue, because bodies come in order. It reports whether any was new to that.
+func (gossip *Gossip) expireQueue(now clock.Local, neighbor *link, queue *requestQueue, timeout time.Duration) bool {
+	if queue.getRequestAge(now) <= timeout || queue.requests[len(queue.requests)-1].isTimedOut {
+		return false
+	}
+	gossip.Counters[counter.RequestTimedOut] += uint64(len(queue.requests))
+	for index := range queue.requests {
+		queue.requests[index].isTimedOut = true
+		queue.requests[index].want.recordFailure(now, neighbor)
+	}
+	return true
 }
 
 // pullFromAll gives the links without a penalty the first choice, from a random one on.
@@ -100,96 +131,99 @@ func (gossip *Gossip) pullFromAll(now clock.Local) {
 	}
 }
 
-// getRequestWindow limits a link's window so that all links together have no more requests open
-// than the downlink has recently carried in requestHorizon.
-func (gossip *Gossip) getRequestWindow(neighbor *link) int {
-	if gossip.isSparedDirectory(neighbor.peer) {
-		return min(neighbor.puller.window, directoryWindow)
-	}
-	freeCount, minWindow := minRequestBudget+int(gossip.recentBodyCount), initialInboundWindow
+// getRequestWindows limits a link's windows so that all links together have no more requests open
+// than the downlink has recently carried in requestHorizon. History leaves a quarter of that to new messages.
+func (gossip *Gossip) getRequestWindows(neighbor *link) (window, historyWindow int) {
+	totalCount, minWindow := minRequestBudget+int(gossip.recentBodyCount), initialInboundWindow
 	if gossip.isBacklogged && gossip.recentBodyCount < slowBodyCount {
-		freeCount, minWindow = slowRequestBudget+int(gossip.recentBodyCount/2), 1
+		totalCount, minWindow = slowRequestBudget+int(gossip.recentBodyCount/2), 1
 	}
+	freeCount := totalCount
 	for _, other := range gossip.links {
-		if other != neighbor && !other.puller.isTimedOut() {
-			freeCount -= len(other.puller.requests)
-		}
+		freeCount -= other.puller.countAwaited() + other.history.countAwaited()
 	}
-	return min(neighbor.puller.window, max(freeCount, minWindow))
+	p, h := &neighbor.puller, &neighbor.history
+	window = min(p.window, max(len(p.requests)+freeCount, minWindow))
+	historyWindow = min(h.window, max(len(h.requests)+freeCount-totalCount/4, 1-len(p.requests)))
+	if gossip.isSparedDirectory(neighbor.peer) {
+		return min(window, directoryWindow), min(historyWindow, directoryWindow)
+	}
+	return window, historyWindow
 }
 
-// pull requests up to maxCount missing messages from neighbor, within its window, and returns their number.
+// pull requests up to maxCount missing messages of each kind from neighbor, within its windows, and returns their number.
 func (gossip *Gossip) pull(now clock.Local, neighbor *link, maxCount int) int {
 	p, hasListed := &neighbor.puller, gossip.isOnSameEpoch(neighbor) && gossip.Inbox.HasMissing()
 	if len(neighbor.receiver.offers) == 0 && !hasListed || p.isTimedOut() || gossip.isDiskBehind() {
 		return 0
 	}
-	previousCount := len(p.requests)
-	window := min(gossip.getRequestWindow(neighbor), previousCount+maxCount)
-	if hasListed { // Acceptance awaits these, so no backlog of offers may hold them up.
+	previousCount := neighbor.countRequests()
+	window, _ := gossip.getRequestWindows(neighbor)
+	if window = min(window, len(p.requests)+maxCount); hasListed { // Acceptance awaits these, so no backlog of offers may hold them up.
 		gossip.pullListed(now, neighbor, inbox.PriorityUrgent, window)
 	}
-	gossip.pullOffers(now, neighbor, window)
-	for priority := inbox.PriorityBacklog; hasListed && priority < inbox.PriorityCount; priority++ {
-		gossip.pullListed(now, neighbor, priority, min(p.historyWindow, window-window/4)) // room for live traffic
+	if gossip.pullOffers(now, neighbor, window); hasListed {
+		gossip.pullHistory(now, neighbor, maxCount)
 	}
-	return len(p.requests) - previousCount
+	return neighbor.countRequests() - previousCount
 }
 
-// pullListed requests listed messages that neighbor holds, until window requests are open.
+// pullListed requests listed messages that neighbor holds, until window requests of their kind are open.
 func (gossip *Gossip) pullListed(now clock.Local, neighbor *link, priority inbox.Priority, window int) {
-	isIdle := len(neighbor.puller.requests) == 0
+	queue, isIdle, isHistory := &neighbor.puller.requestQueue, neighbor.countRequests() == 0, priority != inbox.PriorityUrgent
+	if isHistory {
+		queue = &neighbor.history.requestQueue
+	}
 	for _, held := range neighbor.status.Held {
 		scannedCount := 0
 		for fingerprint := range gossip.Inbox.ListMissing(priority, held) {
-			if scannedCount++; scannedCount > maxScannedCount || len(neighbor.puller.requests) >= window {
+			if scannedCount++; scannedCount > maxScannedCount || len(queue.requests) >= window {
 				break
 			}
 			if wanted := gossip.getWant(now, gossip.Inbox.GetKey(fingerprint).Short); gossip.mayRequest(now, neighbor, wanted, isIdle) {
-				gossip.sendRequest(now, neighbor, wanted, wire.Request{Fingerprint: fingerprint})
+				gossip.sendRequest(now, neighbor, queue, wanted, wire.Request{Fingerprint: fingerprint, IsHistory: isHistory})
 			}
 		}
 	}
 }
 
-func (gossip *Gossip) sendRequest(now clock.Local, neighbor *link, wanted *want, sent wire.Request) {
+func (gossip *Gossip) sendRequest(now clock.Local, neighbor *link, queue *requestQueue, wanted *want, sent wire.Request) {
 	wanted.recordRequest(now, neighbor)
-	neighbor.puller.requests = append(neighbor.puller.requests, request{want: wanted, sentAt: now})
+	queue.requests = append(queue.requests, request{want: wanted, sentAt: now})
 	frame := gossip.getFrame(neighbor)
 	frame.Requests = append(frame.Requests, sent)
 }
 
-func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, bodies []*message.Message) error {
-	p := &neighbor.puller
+func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, frame *wire.Frame) error {
+	queue, bodies := neighbor.getAnsweredQueue(frame), frame.Bodies
 	if len(bodies) == 0 {
 		return nil
 	}
-	if len(bodies) > len(p.requests) {
+	if len(bodies) > len(queue.requests) {
 		return errors.New("more bodies than requests")
 	}
 	for index, body := range bodies {
-		if body != nil && gossip.Inbox.GetKey(body.Fingerprint()).Short != p.requests[index].want.short {
+		if body != nil && gossip.Inbox.GetKey(body.Fingerprint()).Short != queue.requests[index].want.short {
 			return errors.New("a body is not the requested message")
 		}
 	}
 	for index, body := range bodies {
-		gossip.receiveBody(now, neighbor, p.requests[index].want, body)
+		gossip.receiveBody(now, neighbor, queue.requests[index].want, body)
 	}
-	timeout, latency := gossip.getRequestTimeout(), p.getRequestAge(now.Local)
+	latency := queue.getRequestAge(now.Local)
+	queue.requests, neighbor.minLatency = slices.Delete(queue.requests, 0, len(bodies)), min(neighbor.minLatency, latency)
+	if frame.IsHistory {
+		neighbor.history.adjustWindow(latency-neighbor.minLatency, len(bodies))
+		return nil
+	}
+	p, timeout := &neighbor.puller, gossip.getRequestTimeout()
 	if latency > timeout/2 {
 		p.window = max(p.window/2, 1)
 	} else if now.Local >= p.penaltyUntil {
 		p.window = min(p.window+len(bodies), wire.MaxRequestCount)
 	}
-	// Bodies come in order, so history must not queue up ahead of new messages.
-	if p.minLatency = min(p.minLatency, latency); latency > p.minLatency+maxHistoryDelay {
-		p.historyWindow = max(p.historyWindow-(len(bodies)+1)/2, 1)
-	} else {
-		p.historyWindow = min(p.historyWindow+len(bodies), wire.MaxRequestCount)
-	}
 	// One slow neighbor must not stretch the timeout of all.
 	gossip.replyLatency += (min(latency, timeout) - gossip.replyLatency) / 32
-	p.requests = slices.Delete(p.requests, 0, len(bodies))
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"treecast/internal/core/counter"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
@@ -80,7 +81,7 @@ func TestNodeThatChoosesItsDownloadsGrantsNoPushes(t *testing.T) {
 		target := n.peers[0]
 		neighbor := target.findLink(n.openScriptedLink(target))
 		restrict(target)
-		target.renewAllowances(n.now)
+		target.renewAllowances(n.now.Local)
 		target.announce(n.now.Local, neighbor)
 		if limit := neighbor.pending.Status.PushLimit; (limit > 0) != (name == "unrestricted") {
 			t.Errorf("%s: PushLimit is %d", name, limit)
@@ -91,8 +92,7 @@ func TestNodeThatChoosesItsDownloadsGrantsNoPushes(t *testing.T) {
 func TestPushesYieldToCells(t *testing.T) {
 	n := newPushNetwork(t)
 	leaf, messages := n.peers[10], n.signSingles(1)
-	leaf.Uplink.Reserve(n.now.Local.Add(stepDuration))
-	leaf.Uplink.Spend(n.now.Local, 1<<20)
+	leaf.Uplink.Spend(n.now.Local, uplink.ClassControl, 4<<20)
 	n.release(leaf, messages...)
 	n.run(2 * time.Second)
 	n.assertLogs(n.peers, messages...)

@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/recent"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -130,7 +131,7 @@ func (gossip *Gossip) exchangeRoster(now clock.Local, neighbor *link, frame *wir
 	gossip.offerRoster(neighbor)
 	if frame.RosterRequest != nil {
 		state.request = frame.RosterRequest
-		gossip.serveRoster(now, neighbor)
+		gossip.scheduleServe(now)
 	}
 	if frame.RosterChunk != nil {
 		gossip.handleChunk(now, neighbor, frame.RosterChunk)
@@ -165,22 +166,22 @@ func (gossip *Gossip) offerRoster(neighbor *link) {
 	}
 }
 
-// serveRoster answers the link's request when the uplink has room, as for history.
-func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
+// serveRoster answers the link's request, and reports whether it has.
+func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) bool {
 	state := &neighbor.roster
 	request := state.request
-	if request == nil || gossip.awaitUplink(now) {
-		return
+	if request == nil {
+		return false
 	}
 	state.request = nil
 	requested := gossip.Rosters.Find(request.Serial)
 	if requested == nil || !requested.Contains(request.First) {
-		return
+		return false
 	}
 	if now >= state.renewCreditAt {
 		state.credit, state.renewCreditAt = requested.MemberCount(), now.Add(rosterRetryDelay)
 	} else if state.credit <= 0 {
-		return
+		return false
 	}
 	var base *roster.Roster
 	if request.BaseSerial != 0 {
@@ -188,8 +189,9 @@ func (gossip *Gossip) serveRoster(now clock.Local, neighbor *link) {
 	}
 	chunk := requested.BuildChunk(base, request.First)
 	state.credit -= int(chunk.End - chunk.First)
-	gossip.spendBulk(now, len(chunk.Records))
+	gossip.Uplink.Spend(now, uplink.ClassNewTips, addSegmentHeaders(len(chunk.Records)))
 	gossip.getFrame(neighbor).RosterChunk = &wire.RosterChunk{Serial: request.Serial, Chunk: chunk}
+	return true
 }
 
 // pullRoster ends a download that has stalled, and starts one if a neighbor offers

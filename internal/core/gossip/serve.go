@@ -5,20 +5,20 @@ import (
 	"slices"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/wire"
 )
 
-// serveTurnSize is the bodies that one link gets before the next link's turn,
-// while the uplink is the limit.
-const serveTurnSize = 4
+// serveTurnSize is the replies that one link gets before the next link's turn. Shorter turns would take more frames.
+const serveTurnSize = 16
 
 // An honest neighbor spreads its requests over its outbound links. Beyond
 // liveShareFactor times an even share of what this node offers, which is a third
-// with 8 links, and liveAllowanceRate bodies a second, its requests for offers wait. Up to
-// wire.OfferWindow unused ones carry over, for a backlog.
+// with 8 links, and liveAllowanceRate bodies a second, its requests for offers wait, and those for listed messages
+// rank as history. Up to wire.OfferWindow unused ones carry over, for a backlog.
 const (
 	liveShareFactor   = 8.0 / 3
 	liveAllowanceRate = 4
@@ -26,8 +26,9 @@ const (
 
 // server is the answering side of a link.
 type server struct {
-	requests []queuedRequest // unanswered, oldest first
-	// liveAllowance is the offered bodies that the neighbor may get without waiting.
+	// requests are the unanswered ones for new messages, and history the others. Both are oldest first.
+	requests, history []queuedRequest
+	// liveAllowance is the bodies that the neighbor may get as uplink.ClassNewTips.
 	liveAllowance float64
 	// The neighbor has been sent listedCount bodies by fingerprint. It gets at most one for each position from
 	// firstFloor on, so that one that only downloads costs a bounded number of copies.
@@ -45,98 +46,116 @@ func (s *server) addLiveAllowance(count float64) {
 }
 
 // renewAllowances runs once per sweep.
-func (gossip *Gossip) renewAllowances(now clock.Instant) {
+func (gossip *Gossip) renewAllowances(now clock.Local) {
 	for _, neighbor := range gossip.links {
 		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
 		neighbor.pushes.renewAllowance()
 		neighbor.work = workMeter{}
 	}
-	gossip.serveAll(now)
+	gossip.scheduleServe(now)
 }
 
-func (gossip *Gossip) handleRequests(neighbor *link, requests []wire.Request) error {
+func (gossip *Gossip) handleRequests(now clock.Local, neighbor *link, requests []wire.Request) error {
 	s, a := &neighbor.server, &neighbor.announcer
-	unsentCount := len(s.requests)
-	if neighbor.pending != nil {
-		unsentCount += len(neighbor.pending.Bodies)
-	}
-	if unsentCount+len(requests) > wire.MaxRequestCount {
-		return errors.New("requests exceed the window")
-	}
 	for _, requested := range requests {
-		queued := queuedRequest{fingerprint: requested.Fingerprint}
+		queue, queued := &s.requests, queuedRequest{fingerprint: requested.Fingerprint}
 		if requested.IsForOffer() {
 			index := requested.OfferNumber - a.settledCount
 			if index >= uint64(len(a.unsettled)) || a.unsettled[index] == nil {
 				return errors.New("a request names no open offer")
 			}
 			queued.entry, a.unsettled[index] = a.unsettled[index], nil
+		} else if requested.IsHistory {
+			queue = &s.history
 		}
-		s.requests = append(s.requests, queued)
+		if *queue = append(*queue, queued); len(*queue) > wire.MaxRequestCount {
+			return errors.New("requests exceed the window")
+		}
+		gossip.scheduleServe(now)
 	}
 	return nil
 }
 
-// serveAll lets the links take turns until the requests or the uplink's budget run out.
-func (gossip *Gossip) serveAll(now clock.Instant) {
-	gossip.isUplinkAwaited = false
-	gossip.takeTurns(func(neighbor *link) bool {
-		gossip.serveLists(now.Local, neighbor)
-		gossip.serveRoster(now.Local, neighbor)
-		return gossip.serve(now, neighbor, serveTurnSize) > 0
-	})
+// scheduleServe makes the first Flush from at on serve the waiting replies.
+// It awaits a short queue in the uplink, so that one frame has many replies.
+func (gossip *Gossip) scheduleServe(at clock.Local) {
+	gossip.nextServeAt = min(gossip.nextServeAt, max(at, gossip.Uplink.GetRefillTime()))
 }
 
-func (gossip *Gossip) scheduleServeRetry(now clock.Local) {
-	gossip.nextServeAt = min(gossip.nextServeAt, now.Add(serveRetryInterval))
-}
-
-// awaitUplink reports whether an answer must wait for serveAll, because the budget is spent or others wait for it already.
-func (gossip *Gossip) awaitUplink(now clock.Local) bool {
-	if gossip.isUplinkAwaited = gossip.isUplinkAwaited || !gossip.Uplink.HasSpare(now) || now < gossip.bulkSentAt; gossip.isUplinkAwaited {
-		gossip.scheduleServeRetry(now)
+// serveWaiting is the only place in which traffic waits for the uplink. Within a class, the links take turns.
+// A lower class gets only what the higher one leaves.
+func (gossip *Gossip) serveWaiting(now clock.Local) {
+	if now < gossip.nextServeAt {
+		return
 	}
-	return gossip.isUplinkAwaited
-}
-
-// serve answers up to maxCount requests and returns their number. Those by fingerprint always
-// wait for the uplink's budget; those for offers do so only while cells are due, or at a directory.
-func (gossip *Gossip) serve(now clock.Instant, neighbor *link, maxCount int) int {
-	s, count := &neighbor.server, 0
-	if len(s.requests) == 0 || gossip.isRosterOutdated {
-		return 0
-	}
-	if gossip.mayServeRevokedMember(neighbor) {
-		return 0
-	}
-	for ; count < min(len(s.requests), maxCount); count++ {
-		next := s.requests[count]
-		if next.entry != nil && s.liveAllowance < 1 || next.entry == nil && neighbor.work.missCount >= maxMissCount {
-			break
-		}
-		if (next.entry == nil || gossip.isDirectory() || gossip.Uplink.IsNeededForCells(now.Local)) && gossip.awaitUplink(now.Local) {
-			break
-		}
-		body, err := gossip.readBody(s, next)
-		if err != nil {
-			gossip.scheduleServeRetry(now.Local)
-			break
-		}
-		if body != nil {
-			gossip.Uplink.Spend(now.Local, gossip.getBodyCost(body))
-			if next.entry != nil {
-				s.liveAllowance--
-			} else {
-				s.listedCount++
+	gossip.nextServeAt = clock.Never
+	for _, serveOne := range [...]func(clock.Local, *link) bool{gossip.servePush, gossip.serveNew, gossip.serveOld} {
+		gossip.takeTurns(func(neighbor *link) bool {
+			count := 0
+			for count < serveTurnSize && gossip.Uplink.HasSpare(now) && neighbor.awaitsUplink() && serveOne(now, neighbor) {
+				count++
 			}
-		} else if next.entry == nil && !gossip.hasServedAll(s) {
-			neighbor.work.missCount++
-		}
-		frame := gossip.getFrame(neighbor)
-		frame.Bodies = append(slices.Grow(frame.Bodies, len(s.requests)-count), body)
+			return count > 0
+		})
 	}
-	s.requests = slices.Delete(s.requests, 0, count)
-	return count
+	if !gossip.Uplink.HasSpare(now) && slices.ContainsFunc(gossip.links, (*link).awaitsUplink) {
+		gossip.scheduleServe(now)
+	}
+}
+
+func (neighbor *link) awaitsUplink() bool {
+	hasBodies := len(neighbor.server.requests)+len(neighbor.server.history)+len(neighbor.pushes.queued) > 0
+	return !neighbor.isBlocked && (hasBodies || neighbor.lists.unanswered != nil || neighbor.roster.request != nil)
+}
+
+// serveNew sends one reply of uplink.ClassNewTips, and reports whether there was one.
+func (gossip *Gossip) serveNew(now clock.Local, neighbor *link) bool {
+	s := &neighbor.server
+	if gossip.serveRoster(now, neighbor) {
+		return true
+	}
+	return s.liveAllowance >= 1 && gossip.serveBody(now, neighbor, &s.requests, uplink.ClassNewTips)
+}
+
+// serveOld sends one reply of uplink.ClassHistory, and reports whether there was one.
+func (gossip *Gossip) serveOld(now clock.Local, neighbor *link) bool {
+	s := &neighbor.server
+	return len(s.requests) > 0 && s.requests[0].entry == nil && gossip.serveBody(now, neighbor, &s.requests, uplink.ClassHistory) ||
+		gossip.serveLists(now, neighbor) || gossip.serveBody(now, neighbor, &s.history, uplink.ClassHistory)
+}
+
+// serveBody answers the first request of queue, unless that must wait for the next sweep or for the disk.
+func (gossip *Gossip) serveBody(now clock.Local, neighbor *link, queue *[]queuedRequest, class uplink.Class) bool {
+	if len(*queue) == 0 || gossip.isRosterOutdated || gossip.mayServeRevokedMember(neighbor) {
+		return false
+	}
+	s, next := &neighbor.server, (*queue)[0]
+	if next.entry == nil && neighbor.work.missCount >= maxMissCount {
+		return false
+	}
+	body, err := gossip.readBody(s, next)
+	switch {
+	case err != nil:
+		gossip.scheduleServe(now.Add(readRetryInterval))
+		return false
+	case body != nil:
+		gossip.Uplink.Spend(now, class, addSegmentHeaders(len(body.Bytes())))
+		if class == uplink.ClassNewTips {
+			s.liveAllowance--
+		}
+		if next.entry == nil {
+			s.listedCount++
+		}
+	case next.entry == nil && !gossip.hasServedAll(s):
+		neighbor.work.missCount++
+	}
+	if frame := gossip.getFrame(neighbor); queue == &s.history {
+		neighbor.pendingHistory = append(neighbor.pendingHistory, body)
+	} else {
+		frame.Bodies = append(slices.Grow(frame.Bodies, len(*queue)), body)
+	}
+	*queue = slices.Delete(*queue, 0, 1)
+	return true
 }
 
 func (gossip *Gossip) hasServedAll(s *server) bool {

@@ -89,7 +89,7 @@ func TestNodeWithAFullDownlinkRarelyTriesSpareLinksAndOpensFewRequests(t *testin
 	}
 	firstID := n.nextLinkID
 	n.runDialer(target, 2*backlogLag, sweepInterval)
-	if window := target.getRequestWindow(target.links[0]); window > 1 {
+	if window, _ := target.getRequestWindows(target.links[0]); window > 1 {
 		t.Errorf("a link's window is %d with 56 requests open on the others; expected 1", window)
 	}
 	if n.runDialer(target, 2*backlogLag, 4*time.Minute); n.nextLinkID-firstID > 25 {

@@ -113,7 +113,7 @@ func TestNewMessageAndItsPredecessorsDoNotWaitForTheHistory(t *testing.T) {
 	}
 	n.fillHistory(0)
 	for _, server := range n.peers {
-		server.Uplink = uplink.NewBudget(0.02)
+		server.Uplink = uplink.NewBudget(0.1)
 	}
 	n.start(0)
 	n.release(n.peers[1], messages[2])

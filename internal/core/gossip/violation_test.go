@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/counter"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -69,6 +71,7 @@ func TestNeighborThatOnlyDownloadsGetsBoundedCopies(t *testing.T) {
 	target, messages := n.peers[0], n.signSingles(1000)
 	n.release(target, messages[0])
 	n.run(2 * time.Second)
+	target.Uplink = uplink.NewBudget(math.Inf(1)) // No time passes.
 	id, bodyCount, checkpointCount := n.openScriptedLink(target), 0, 0
 	request := func(frame *wire.Frame) {
 		target.HandleFrame(n.now, id, frame)

@@ -56,10 +56,3 @@ func (gossip *Gossip) admitInbound(now clock.Local, peer roster.Index) bool {
 	gossip.inboundRefilledAt.Set(peer, refilledAt)
 	return true
 }
-
-// spendBulk accounts for a reply that can exceed the debt which the uplink's budget keeps. The requests
-// behind it must not time out, so full replies still exceed a rate below 1.8 Mbit/s.
-func (gossip *Gossip) spendBulk(now clock.Local, size int) {
-	gossip.Uplink.Spend(now, size)
-	gossip.bulkSentAt = now.Add(min(gossip.Uplink.GetDuration(size), minRequestTimeout/2))
-}

@@ -53,6 +53,7 @@ func TestRequestsForUnknownMessagesAreAnsweredAtALimitedRate(t *testing.T) {
 	target := n.peers[0]
 	id := n.openScriptedLink(target)
 	target.HandleFrame(n.now, id, &wire.Frame{Requests: slices.Repeat([]wire.Request{{Fingerprint: message.Fingerprint{Hour: hour}}}, wire.MaxRequestCount)})
+	target.Flush(n.now.Local)
 	unanswered := &target.findLink(id).server.requests
 	answeredCount := wire.MaxRequestCount - len(*unanswered)
 	if n.run(2 * time.Second); answeredCount != maxMissCount || len(*unanswered) != 0 {

@@ -46,6 +46,9 @@ type Core interface {
 	// link that the core has closed.
 	HandleFrame(now clock.Local, link wire.LinkID, frame *wire.Frame)
 	HandleLinkDown(now clock.Local, link wire.LinkID)
+	// HandleLinkBlocked reports that a link's connection is slower than its frames, or has caught up.
+	// The core holds back tips meanwhile, so that its priorities apply to them.
+	HandleLinkBlocked(now clock.Local, link wire.LinkID, isBlocked bool)
 
 	// Submit stages a broadcast, or refuses it with an error of package outbox. A
 	// new broadcast is in outbox.StateStoring; every later state appears in

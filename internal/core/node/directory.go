@@ -28,10 +28,8 @@ func (node *Node) mayReport() bool {
 	return node.isTimeTrusted() && (node.wasCurrent || node.roster.RelayCount() == 1)
 }
 
-// sendToDirectory charges the uplink's budget, so that gossip yields to the chain.
 func (node *Node) sendToDirectory(peer roster.Index, payload []byte) bool {
-	node.gossip.Uplink.Spend(node.now.Local, len(payload))
-	return node.gossip.SendToDirectory(peer, payload)
+	return node.gossip.SendToDirectory(node.now.Local, peer, payload)
 }
 
 func (node *Node) handleDirectoryMessage(now clock.Instant, from roster.Index, payload []byte) {

@@ -8,11 +8,7 @@ import (
 	"treecast/internal/format/roster"
 )
 
-const (
-	bytesPerMbit = 1e6 / 8
-	// datagramOverhead is the IP and UDP headers, and those of the transport.
-	datagramOverhead = 80
-)
+const bytesPerMbit = 1e6 / 8
 
 // DownloadStatus describes the download budget in force. It is zero if there is none.
 type DownloadStatus struct {

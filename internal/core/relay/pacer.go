@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/schedule"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/wire"
 )
@@ -33,9 +34,8 @@ func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells [
 	sendAt, window := now.Local, max(slot.SendEnd.Sub(now.Network), 0)
 	for chunk := range slices.Chunk(cells, groupSize) {
 		relay.groups = append(relay.groups, group{sendAt, now.ToLocal(slot.End), chunk})
-		relay.Uplink.Reserve(sendAt)
 		maxInterval := window / time.Duration(groupCount)
-		interval := relay.Uplink.GetDuration(len(chunk) * estimateWireSize(chunk[0]))
+		interval := relay.Uplink.GetDuration(len(chunk) * uplink.EstimateWireSize(chunk[0].Packet))
 		sendAt = sendAt.Add(min(max(interval, maxInterval/maxSpeedup), maxInterval))
 	}
 	slices.SortStableFunc(relay.groups, func(a, b group) int { return cmp.Compare(a.sendAt, b.sendAt) })
@@ -53,12 +53,8 @@ func (relay *Relay) sendDueCells(now clock.Local) {
 			if cell.Packet.Cell.Layer > 1 {
 				relay.Counters.Increment(counter.CellForwarded)
 			}
-			relay.Uplink.Spend(now, estimateWireSize(cell))
 			relay.Output.SendPacket(cell.To, cell.Packet)
 		}
 		relay.groups = slices.Delete(relay.groups, 0, 1)
 	}
 }
-
-// estimateWireSize adds a third for parity and datagram headers.
-func estimateWireSize(cell wire.AddressedPacket) int { return cell.Packet.Size() * 4 / 3 }

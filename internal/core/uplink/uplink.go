@@ -1,24 +1,58 @@
-// Package uplink gives cells priority over gossip on a node's uplink.
+// Package uplink schedules a node's uplink with strict priorities.
 //
-// A node cannot reorder the queue of its router, so priority means not filling
-// that queue: cells are sent whenever they are due, and gossip bodies wait for
-// what the cells leave of the configured upload rate.
+// A node cannot reorder the queue of its router, so it keeps that queue short. Cells, directory messages and new checkpoints
+// leave when they are due, and their own protocols bound them. Tips wait in the node until the uplink has carried all of those,
+// and history until no new tip waits (gossip's serve.go).
 package uplink
 
 import (
 	"time"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
 )
 
-// maxImbalance bounds both the saved and the overdrawn transmission time.
-const maxImbalance = 25 * time.Millisecond
+const (
+	// maxQueueDelay is the most that waiting traffic puts ahead of a cell, apart from one reply.
+	maxQueueDelay = 30 * time.Millisecond
+	// refillMargin before the queue is empty, waiting traffic refills it.
+	refillMargin = 5 * time.Millisecond
+	// maxDebt bounds the queue that the Budget assumes, because a router drops the rest.
+	maxDebt = 500 * time.Millisecond
+	// One reply passes in each starvationTimeout, so that a rate below the cover traffic cannot keep a tip in its node.
+	starvationTimeout = time.Second
+)
+
+// DatagramOverhead is the IP and UDP headers, and those of the transport.
+const DatagramOverhead = 80
+
+// EstimateWireSize adds the headers to the size of a packet, and for a cell its parity.
+func EstimateWireSize(packet wire.Packet) int {
+	if packet.Cell != nil {
+		return packet.Size() * 4 / 3
+	}
+	return packet.Size() + DatagramOverhead
+}
+
+// Class is a kind of traffic, in descending order of priority.
+type Class uint8
+
+// The values of Class.
+const (
+	// ClassControl never waits: cells, other packets, directory messages, new checkpoints, offers and requests.
+	ClassControl Class = iota
+	ClassNewTips
+	ClassHistory
+	classCount
+)
 
 // Budget is a token bucket, kept as the time at which the uplink falls idle.
 type Budget struct {
 	nanosecondsPerByte float64
 	idleAt             clock.Local
-	reservedUntil      clock.Local
+	// backloggedSince is the start of the present queue, or when waiting traffic last joined it.
+	backloggedSince clock.Local
+	busyDurations   [classCount]time.Duration
 }
 
 // NewBudget returns the budget of an uplink with the given rate.
@@ -31,22 +65,35 @@ func (budget *Budget) GetDuration(size int) time.Duration {
 	return time.Duration(float64(size) * budget.nanosecondsPerByte)
 }
 
-// Spend accounts for size bytes sent at now.
-func (budget *Budget) Spend(now clock.Local, size int) {
-	start := max(budget.idleAt, now.Add(-maxImbalance))
-	budget.idleAt = min(start.Add(budget.GetDuration(size)), now.Add(maxImbalance))
+// Spend accounts for size bytes, with their headers, that are sent at now.
+func (budget *Budget) Spend(now clock.Local, class Class, size int) {
+	if class != ClassControl || budget.GetQueueDelay(now) < maxQueueDelay {
+		budget.backloggedSince = now
+	}
+	duration := budget.GetDuration(size)
+	budget.idleAt = min(max(budget.idleAt, now).Add(duration), now.Add(maxDebt))
+	budget.busyDurations[class] += duration
 }
 
-// Reserve announces that cells are due until the given time.
-func (budget *Budget) Reserve(until clock.Local) {
-	budget.reservedUntil = max(budget.reservedUntil, until)
+// HasSpare reports whether waiting traffic may leave at now.
+func (budget *Budget) HasSpare(now clock.Local) bool {
+	return budget.GetQueueDelay(now) < maxQueueDelay || now.Sub(budget.backloggedSince) >= starvationTimeout
 }
 
-// HasSpare reports whether the configured rate allows more bytes at now.
-func (budget *Budget) HasSpare(now clock.Local) bool { return budget.idleAt <= now }
+// GetQueueDelay returns how long the uplink needs for what has been sent until now.
+func (budget *Budget) GetQueueDelay(now clock.Local) time.Duration {
+	return max(budget.idleAt.Sub(now), 0)
+}
 
-// IsNeededForCells reports whether cells are due and the configured rate is used up.
-// Otherwise live gossip may exceed that rate, and TCP finds the real one.
-func (budget *Budget) IsNeededForCells(now clock.Local) bool {
-	return now < budget.reservedUntil && !budget.HasSpare(now)
+// GetRefillTime returns when waiting traffic should be served next, so that the uplink does not idle.
+func (budget *Budget) GetRefillTime() clock.Local {
+	return min(budget.idleAt.Add(-refillMargin), budget.backloggedSince.Add(starvationTimeout))
+}
+
+// GetBusyDuration returns the transmission time of all that lowest and the classes above it have sent.
+func (budget *Budget) GetBusyDuration(lowest Class) (total time.Duration) {
+	for _, duration := range budget.busyDurations[:lowest+1] {
+		total += duration
+	}
+	return total
 }

@@ -14,7 +14,7 @@ func TestBudgetAllowsTheConfiguredRateAndASmallBurst(t *testing.T) {
 	budget, sentSize := uplink.NewBudget(8), 0
 	for now := start; now < start.Add(time.Second); now = now.Add(10 * time.Millisecond) {
 		for ; budget.HasSpare(now); sentSize += 1000 {
-			budget.Spend(now, 1000)
+			budget.Spend(now, uplink.ClassNewTips, 1000)
 		}
 	}
 	if sentSize < 990_000 || sentSize > 1_030_000 {
@@ -22,23 +22,35 @@ func TestBudgetAllowsTheConfiguredRateAndASmallBurst(t *testing.T) {
 	}
 }
 
-func TestOverdraftIsBounded(t *testing.T) {
+func TestTipsWaitUntilTheUplinkHasCarriedTheCells(t *testing.T) {
 	budget := uplink.NewBudget(1)
-	budget.Spend(start, 10<<20)
-	if budget.HasSpare(start) || !budget.HasSpare(start.Add(100*time.Millisecond)) {
-		t.Error("expected no spare rate right after a large write, and some within 100 ms")
+	budget.Spend(start, uplink.ClassControl, 50_000)
+	if budget.HasSpare(start.Add(350*time.Millisecond)) || !budget.HasSpare(start.Add(400*time.Millisecond)) {
+		t.Error("expected 50 kB to occupy 1 Mbit/s for about 400 ms")
+	}
+	if budget.Spend(start, uplink.ClassControl, 10<<20); !budget.HasSpare(start.Add(500 * time.Millisecond)) {
+		t.Error("expected a debt of at most 500 ms")
 	}
 }
 
-func TestReservationLastsUntilItsLatestEnd(t *testing.T) {
-	budget := uplink.NewBudget(1)
-	budget.Reserve(start + 20)
-	budget.Reserve(start + 10)
-	if budget.IsNeededForCells(start) {
-		t.Error("expected a reservation to leave the spare rate to gossip")
+func TestCellsBeyondTheRateLeaveOneReplyPerSecond(t *testing.T) {
+	budget, replyCount := uplink.NewBudget(1), 0
+	for now := start; now < start.Add(10500*time.Millisecond); now = now.Add(100 * time.Millisecond) {
+		for budget.Spend(now, uplink.ClassControl, 50_000); budget.HasSpare(now); replyCount++ {
+			budget.Spend(now, uplink.ClassNewTips, 4000)
+		}
 	}
-	budget.Spend(start, 1<<20)
-	if !budget.IsNeededForCells(start+19) || budget.IsNeededForCells(start+20) {
-		t.Error("expected the reservation to end at the later of the two times")
+	if replyCount != 10 {
+		t.Errorf("%d replies have left in 10 s; expected 10", replyCount)
+	}
+}
+
+func TestBusyDurationOmitsLowerClasses(t *testing.T) {
+	budget := uplink.NewBudget(8)
+	for class, size := range map[uplink.Class]int{uplink.ClassControl: 1000, uplink.ClassNewTips: 2000, uplink.ClassHistory: 4000} {
+		budget.Spend(start, class, size)
+	}
+	if duration := budget.GetBusyDuration(uplink.ClassNewTips); duration != 3*time.Millisecond {
+		t.Errorf("the busy duration without history is %v; expected 3ms", duration)
 	}
 }

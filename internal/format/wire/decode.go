@@ -55,8 +55,8 @@ type frameReader struct {
 }
 
 func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
-	frame := &Frame{}
 	parts := reader.readVarint("parts", allParts)
+	frame := &Frame{IsHistory: parts&isHistory != 0}
 	if parts&hasHello != 0 {
 		frame.Hello = &Hello{Salt: message.Salt(reader.readFixed())}
 	}
@@ -67,6 +67,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			Height:       reader.readHeight(),
 			Held:         [...]chain.Range{reader.readRange(), reader.readRange()},
 			HopSuccess:   reader.readByte(),
+			UplinkLoad:   reader.readByte(),
 			RosterSerial: reader.readRosterSerial(),
 			PushLimit:    reader.readVarint("push limit", math.MaxInt64),
 		}
@@ -77,7 +78,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		hour ^= message.Hour(packed >> 1)
 		return Offer{Hour: hour, HasToken: packed&1 == 1, Short: message.ShortID(reader.readFixed())}
 	})
-	frame.Requests = readList(reader, parts&hasRequests, "request count", MaxRequestCount, reader.readRequest)
+	frame.Requests = readList(reader, parts&hasRequests, "request count", 2*MaxRequestCount, reader.readRequest)
 	frame.Bodies = readList(reader, parts&hasBodies, "body count", MaxRequestCount, func() *message.Message {
 		return reader.readBody(network)
 	})
@@ -118,8 +119,8 @@ func (reader *frameReader) readRequest() Request {
 	if packed&1 == 0 {
 		return Request{OfferNumber: packed >> 1}
 	}
-	hour := message.Hour(reader.checkLimit("hour", packed>>1, math.MaxUint32))
-	request := Request{Fingerprint: message.Fingerprint{Hour: hour, High: reader.readFixed(), Low: reader.readFixed()}}
+	hour := message.Hour(reader.checkLimit("hour", packed>>2, math.MaxUint32))
+	request := Request{Fingerprint: message.Fingerprint{Hour: hour, High: reader.readFixed(), Low: reader.readFixed()}, IsHistory: packed&2 != 0}
 	if request.IsForOffer() {
 		reader.fail(errors.New("a request has the zero fingerprint"))
 	}

@@ -29,6 +29,7 @@ const (
 	hasFields
 	hasPushes
 	hasLoss
+	isHistory
 	allParts = 1<<iota - 1
 )
 
@@ -56,19 +57,25 @@ type frameWriter struct {
 	isCounting bool
 }
 
-func (writer *frameWriter) writeFrame(frame *Frame) {
-	var parts uint64
+// IsEmpty reports whether the frame has no part.
+func (frame *Frame) IsEmpty() bool { return frame.listParts() == 0 }
+
+func (frame *Frame) listParts() (parts uint64) {
 	for bit, isPresent := range [...]bool{
 		frame.Hello != nil, frame.Status != nil, len(frame.Offers) > 0, len(frame.Requests) > 0, len(frame.Bodies) > 0,
 		frame.HeadRequest != nil, frame.Heads != nil, frame.ListRequest != nil, frame.Lists != nil, len(frame.Epoch) > 0,
 		len(frame.DirectoryMessage) > 0, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil,
-		frame.RosterChunk != nil, len(frame.UnknownFields) > 0 || frame.Rival != nil, len(frame.Pushes) > 0, frame.Loss != nil,
+		frame.RosterChunk != nil, len(frame.UnknownFields) > 0 || frame.Rival != nil, len(frame.Pushes) > 0, frame.Loss != nil, frame.IsHistory,
 	} {
 		if isPresent {
 			parts |= 1 << bit
 		}
 	}
-	writer.writeVarint(parts)
+	return parts
+}
+
+func (writer *frameWriter) writeFrame(frame *Frame) {
+	writer.writeVarint(frame.listParts())
 	if frame.Hello != nil {
 		writer.writeFixed(uint64(frame.Hello.Salt))
 	}
@@ -79,6 +86,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeRange(status.Held[0])
 		writer.writeRange(status.Held[1])
 		writer.writeByte(status.HopSuccess)
+		writer.writeByte(status.UplinkLoad)
 		writer.writeVarint(status.RosterSerial)
 		writer.writeVarint(status.PushLimit)
 	}
@@ -119,7 +127,11 @@ func (writer *frameWriter) writeMessageParts(frame *Frame) {
 			writer.writeVarint(request.OfferNumber << 1)
 			continue
 		}
-		writer.writeVarint(uint64(request.Fingerprint.Hour)<<1 | 1)
+		packed := uint64(request.Fingerprint.Hour)<<2 | 1
+		if request.IsHistory {
+			packed |= 2
+		}
+		writer.writeVarint(packed)
 		writer.writeFixed(request.Fingerprint.High)
 		writer.writeFixed(request.Fingerprint.Low)
 	}

@@ -21,7 +21,7 @@ const (
 	MaxFrameSize = 576 << 10
 	// OfferWindow bounds Offers, and also how far they may run ahead of the receiver's Status.SettledCount.
 	OfferWindow = 4096
-	// MaxRequestCount bounds Requests, and also Bodies.
+	// MaxRequestCount bounds Bodies, and the unanswered Requests with each value of IsHistory.
 	MaxRequestCount = 48
 	// MaxPushCount bounds Pushes.
 	MaxPushCount = 8
@@ -49,8 +49,9 @@ type Frame struct {
 	// Offers are numbered consecutively in each direction of a link, from 0.
 	Offers   []Offer
 	Requests []Request
-	// Bodies answer Requests in order. Nil means not available.
-	Bodies []*message.Message
+	// Bodies answer the Requests with the same IsHistory in order. Nil means not available.
+	Bodies    []*message.Message
+	IsHistory bool
 	// Pushes answer no request. The receiver's Status.PushLimit bounds them.
 	Pushes []Push
 	// HeadRequest asks for the recent checkpoints above a height, and Heads answers it.
@@ -131,6 +132,8 @@ type Status struct {
 	// HopSuccess is the sender's own estimate of the share of cells that survive a
 	// hop, scaled to 1..255, or 0 if it has none.
 	HopSuccess uint8
+	// UplinkLoad is the share of the sender's uplink that it has recently used, scaled to 0..255.
+	UplinkLoad uint8
 	// RosterSerial identifies the newest roster that the sender holds.
 	RosterSerial uint64
 }
@@ -149,6 +152,8 @@ func (offer Offer) Key() message.Key { return message.Key{Hour: offer.Hour, Shor
 type Request struct {
 	OfferNumber uint64
 	Fingerprint message.Fingerprint
+	// IsHistory lets later requests without it pass. It needs a Fingerprint.
+	IsHistory bool
 }
 
 // IsForOffer reports whether OfferNumber applies.

@@ -34,7 +34,8 @@ func newFullFrame(payloadSize int) *wire.Frame {
 			PushLimit: math.MaxInt64,
 		},
 		Offers:      []wire.Offer{{Short: math.MaxUint64, Hour: math.MaxUint32, HasToken: true}, {}},
-		Requests:    []wire.Request{{Fingerprint: message.Fingerprint{Hour: math.MaxUint32, High: 1, Low: 2}}},
+		Requests:    []wire.Request{{Fingerprint: message.Fingerprint{Hour: math.MaxUint32, High: 1, Low: 2}, IsHistory: true}},
+		IsHistory:   true,
 		Bodies:      []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
 		Pushes:      []wire.Push{{Body: channel.Sign(1, strings.Repeat("y", payloadSize)).WithToken(message.Token{}), ForwardCount: roster.MaxMemberCount}},
 		HeadRequest: new(chain.Height(chain.MaxPosition)), Heads: reply, ListRequest: &span, Lists: reply,
@@ -83,7 +84,7 @@ func drawList[Item any](t *rapid.T, name string, item *rapid.Generator[Item]) []
 func TestLargestFrameWithinTheCountLimitsParses(t *testing.T) {
 	frame := newFullFrame(message.MaxPayloadSize)
 	frame.Offers = slices.Repeat(frame.Offers, wire.OfferWindow/2)
-	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, wire.MaxRequestCount), slices.Repeat([]*message.Message{frame.Bodies[0].WithToken(message.Token{})}, wire.MaxRequestCount)
+	frame.Requests, frame.Bodies = slices.Repeat(frame.Requests, 2*wire.MaxRequestCount), slices.Repeat([]*message.Message{frame.Bodies[0].WithToken(message.Token{})}, wire.MaxRequestCount)
 	frame.Pushes = slices.Repeat(frame.Pushes, wire.MaxPushCount)
 	frame.Epoch = make([]byte, chain.MaxEpochSize)
 	frame.UnknownFields = []extension.Field{{Tag: 1, Value: make([]byte, extension.MaxSize-4)}}
@@ -115,7 +116,7 @@ func TestParseFrameNamesWhatIsMalformed(t *testing.T) {
 		"zero fingerprint":     append(append(bytes.Clone(request[:len(request)-1]), 1), make([]byte, 16)...),
 		"above its replicated": encode(wire.Frame{Heads: &wire.CheckpointReply{Checkpoints: []*chain.Checkpoint{chain.NewCheckpoint(chain.Header{Height: 33}, nil, nil)}}}),
 		"offer count is":       encode(wire.Frame{Offers: make([]wire.Offer, wire.OfferWindow+1)}),
-		"request count is":     encode(wire.Frame{Requests: make([]wire.Request, wire.MaxRequestCount+1)}),
+		"request count is":     encode(wire.Frame{Requests: make([]wire.Request, 2*wire.MaxRequestCount+1)}),
 		"body count is":        encode(wire.Frame{Bodies: make([]*message.Message, wire.MaxRequestCount+1)}),
 	} {
 		if _, err := wire.ParseFrame(network, encoded); err == nil || !strings.Contains(err.Error(), expected) {

@@ -224,6 +224,13 @@ func hasRequest(frame *wire.Frame) bool {
 	return len(frame.Requests) > 0 || frame.HeadRequest != nil || frame.ListRequest != nil
 }
 
+// HandleLinkBlocked implements transport.Handler.
+func (driver *driver) HandleLinkBlocked(link wire.LinkID, isBlocked bool) {
+	driver.activeUntil = driver.now.Add(activeDuration)
+	driver.core.HandleLinkBlocked(driver.now, link, isBlocked)
+	driver.applyActions()
+}
+
 // HandleLinkDown implements transport.Handler.
 func (driver *driver) HandleLinkDown(link wire.LinkID) {
 	driver.core.HandleLinkDown(driver.now, link)

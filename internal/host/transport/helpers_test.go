@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,7 @@ type testPeer struct {
 	dialFailures chan roster.Index
 	frames       chan *wire.Frame
 	downs        chan wire.LinkID
+	isBlocked    atomic.Bool
 	stop         chan struct{}
 }
 
@@ -144,6 +146,10 @@ func (peer *testPeer) HandleDialFailure(other roster.Index) {
 
 func (peer *testPeer) HandleFrame(_ wire.LinkID, frame *wire.Frame) {
 	publishEvent(peer, peer.frames, frame)
+}
+
+func (peer *testPeer) HandleLinkBlocked(_ wire.LinkID, isBlocked bool) {
+	peer.isBlocked.Store(isBlocked)
 }
 
 func (peer *testPeer) HandleLinkDown(link wire.LinkID) { publishEvent(peer, peer.downs, link) }

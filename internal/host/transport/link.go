@@ -41,6 +41,8 @@ type link struct {
 	// hasInput: the socket or the session may hold bytes.
 	hasInput bool
 	isClosed bool
+	// isBlocked is the last value of Handler.HandleLinkBlocked.
+	isBlocked bool
 	// partial is the start of a frame whose end has not arrived.
 	partial []byte
 	unsent  []*wire.Frame
@@ -172,6 +174,19 @@ func splitFrames(network keys.NetworkID, data []byte, visit func(*wire.Frame)) (
 		data = data[end:]
 	}
 	return data, nil
+}
+
+// reportBlockedLinks first retries the writes, so that no link idles until the next call.
+func (transport *Transport) reportBlockedLinks(handler Handler) {
+	for _, link := range transport.links {
+		if len(link.stream.output) > 0 {
+			link.flush(&transport.buffers)
+		}
+		if isBlocked := len(link.stream.output) > 0; isBlocked != link.isBlocked && !link.isClosed {
+			link.isBlocked = isBlocked
+			handler.HandleLinkBlocked(link.id, isBlocked)
+		}
+	}
 }
 
 // flush encrypts the unsent frames together, and writes them after the backlog.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"net"
 	"testing"
+	"time"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
@@ -115,6 +116,27 @@ func TestBacklogKeepsOrder(t *testing.T) {
 			t.Fatalf("got frame %d; expected %d", got, number)
 		}
 	}
+}
+
+func TestLinkIsReportedBlockedUntilItsReaderHasCaughtUp(t *testing.T) {
+	pair := startLinkedPair(t)
+	waitForBlocked := func(isExpected bool, step func()) {
+		t.Helper()
+		for deadline := time.Now().Add(10 * time.Second); pair.client.isBlocked.Load() != isExpected; time.Sleep(5 * time.Millisecond) {
+			if step(); time.Now().After(deadline) {
+				t.Fatalf("the link is not reported with isBlocked = %t", isExpected)
+			}
+		}
+	}
+	frameCount := uint64(0)
+	waitForBlocked(true, func() {
+		pair.client.SendFrame(pair.clientLink, newFrame(t, pair.network, frameCount, 8))
+		frameCount++
+	})
+	for range frameCount {
+		receiveEvent(t, pair.server.frames)
+	}
+	waitForBlocked(false, func() {})
 }
 
 func TestStalledReaderIsClosedWithoutBlockingTheSender(t *testing.T) {

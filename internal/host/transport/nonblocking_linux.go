@@ -36,12 +36,17 @@ func duplicateSocket(connection syscall.Conn) (descriptor, error) {
 
 func (socket descriptor) close() { _ = unix.Close(int(socket)) }
 
+// maxUnsentSize is about what a socket holds beyond the congestion window. The default of up to 4 MiB would
+// undo the core's priorities on a slow connection.
+const maxUnsentSize = 16 << 10
+
 // newStreamSocket takes over connection, unless it fails.
 func newStreamSocket(connection *net.TCPConn) (streamSocket, error) {
 	socket, err := duplicateSocket(connection)
 	if err != nil {
 		return nil, err
 	}
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // only an optimization
 	_ = connection.Close()
 	return socket, nil
 }

@@ -28,6 +28,8 @@ type Handler interface {
 	HandleLinkUp(link wire.LinkID, peer roster.Index, isOutbound bool)
 	HandleDialFailure(peer roster.Index)
 	HandleFrame(link wire.LinkID, frame *wire.Frame)
+	// HandleLinkBlocked reports each change of whether the kernel refuses further bytes of a link.
+	HandleLinkBlocked(link wire.LinkID, isBlocked bool)
 	HandleLinkDown(link wire.LinkID)
 }
 
@@ -123,6 +125,7 @@ func (transport *Transport) Receive(handler Handler) (maxWait time.Duration) {
 	for range len(transport.outcomes) {
 		transport.applyOutcome(handler, <-transport.outcomes)
 	}
+	transport.reportBlockedLinks(handler)
 	if hasMore := transport.receiveFrames(handler); hasMore {
 		return 0
 	}

@@ -86,7 +86,9 @@ func (link *Link) translateReceived(frame *wire.Frame, areOffersWithheld bool) *
 		link.settledCount = frame.Status.SettledCount
 	}
 	if len(link.addedOffers) == 0 && link.settledAddedCount == 0 && !areOffersWithheld {
-		link.replies = append(link.replies, make([]*message.Message, len(frame.Requests))...)
+		for _, request := range frame.Requests {
+			link.awaitCoreReply(request)
+		}
 		return frame
 	}
 	translated := *frame
@@ -98,7 +100,8 @@ func (link *Link) translateReceived(frame *wire.Frame, areOffersWithheld bool) *
 		} else if request.IsForOffer() {
 			request.OfferNumber -= link.settledAddedCount + uint64(index)
 		}
-		translated.Requests, link.replies = append(translated.Requests, request), append(link.replies, nil)
+		translated.Requests = append(translated.Requests, request)
+		link.awaitCoreReply(request)
 	}
 	if frame.Status != nil {
 		count, _ := link.findAddedOffer(link.settledCount)
@@ -111,6 +114,13 @@ func (link *Link) translateReceived(frame *wire.Frame, areOffersWithheld bool) *
 	return &translated
 }
 
+// awaitCoreReply omits a request for history, because no reply of the behavior waits behind it.
+func (link *Link) awaitCoreReply(request wire.Request) {
+	if !request.IsHistory {
+		link.replies = append(link.replies, nil)
+	}
+}
+
 // translateSent returns a frame of the core with the behavior's bodies among its own, in the order of the requests.
 func (link *Link) translateSent(frame *wire.Frame, areOffersWithheld bool) *wire.Frame {
 	if link.coreOfferCount += uint64(len(frame.Offers)); areOffersWithheld && len(frame.Offers)+len(frame.Pushes) > 0 {
@@ -118,7 +128,7 @@ func (link *Link) translateSent(frame *wire.Frame, areOffersWithheld bool) *wire
 		frame.Offers, frame.Pushes = nil, nil
 	}
 	link.sentOfferCount += uint64(len(frame.Offers))
-	for index := 0; index < len(frame.Bodies); index++ {
+	for index := 0; index < len(frame.Bodies) && !frame.IsHistory; index++ {
 		if added := link.takeAddedBodies(); len(added) > 0 {
 			frame = new(*frame)
 			frame.Bodies = slices.Concat(frame.Bodies[:index], added, frame.Bodies[index:])

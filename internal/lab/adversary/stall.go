@@ -36,7 +36,7 @@ func (behavior *staller) RewriteReceivedFrame(_ clock.Local, _ *Link, frame *wir
 func (behavior *staller) RewriteActions(now clock.Local, actions *node.Actions) {
 	behavior.colluder.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
 		if behavior.replies.delay > 0 && (len(frame.Bodies) > 0 || frame.Heads != nil || frame.Lists != nil) {
-			behavior.replies.push(now, wire.AddressedFrame{Link: link.ID, Frame: &wire.Frame{Bodies: frame.Bodies, Heads: frame.Heads, Lists: frame.Lists}})
+			behavior.replies.push(now, wire.AddressedFrame{Link: link.ID, Frame: &wire.Frame{Bodies: frame.Bodies, IsHistory: frame.IsHistory, Heads: frame.Heads, Lists: frame.Lists}})
 		}
 		frame.Bodies, frame.Heads, frame.Lists = nil, nil, nil
 		if frame.Status != nil {

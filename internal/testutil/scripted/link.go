@@ -77,6 +77,10 @@ func (link *Link) handleFrame(frame *wire.Frame) {
 		link.status.Epoch, link.status.Height = frame.Status.Epoch, frame.Status.Height
 	}
 	for _, received := range frame.Requests {
+		if received.IsHistory {
+			link.sendFrame(&wire.Frame{Bodies: []*message.Message{nil}, IsHistory: true})
+			continue
+		}
 		var pending request
 		if received.IsForOffer() && received.OfferNumber < uint64(len(link.offers)) {
 			pending.offer = link.offers[received.OfferNumber]

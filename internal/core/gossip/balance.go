@@ -1,0 +1,54 @@
+package gossip
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"treecast/internal/core/uplink"
+	"treecast/internal/format/clock"
+)
+
+// The first neighbor to offer a message would serve it, however full its uplink is. Relays would then carry nearly all new messages
+// and have nothing left for history, and a thin uplink would delay all that it offers. So each node reports the load of its uplink,
+// and a neighbor with less loaded sources leaves the offer to those for a while (journal/uplink-scheduler.md).
+const (
+	// loadHorizon is the time constant of the reported load.
+	loadHorizon = 2 * time.Second
+	// An offer waits for up to maxRequestDelay, in proportion to the load of its link beyond minDelayedLoad, and beyond that of the
+	// link with the rank referenceLoadRank. That rank keeps one liar from delaying all requests.
+	maxRequestDelay   = time.Second
+	minDelayedLoad    = 0.6
+	referenceLoadRank = 2
+)
+
+// loadMeter has the loads of the uplinks as of the last sweep, as shares of their rates.
+type loadMeter struct {
+	own, reference float64
+	busyDuration   time.Duration
+	measuredAt     clock.Local
+}
+
+// measureLoads runs once per sweep.
+func (gossip *Gossip) measureLoads(now clock.Local) {
+	meter, busyDuration := &gossip.loads, gossip.Uplink.GetBusyDuration(uplink.ClassHistory)
+	meter.own = meter.own*max(1-now.Sub(meter.measuredAt).Seconds()/loadHorizon.Seconds(), 0) + (busyDuration-meter.busyDuration).Seconds()/loadHorizon.Seconds()
+	meter.own, meter.busyDuration, meter.measuredAt = min(meter.own, 1), busyDuration, now
+	loads := make([]float64, 0, maxInboundLinkCount)
+	for _, neighbor := range gossip.links {
+		if neighbor.receiver.receivedCount > 0 && now >= neighbor.puller.penaltyUntil {
+			loads = append(loads, neighbor.getLoad())
+		}
+	}
+	if meter.reference = 1; len(loads) > referenceLoadRank {
+		slices.Sort(loads)
+		meter.reference = max(loads[referenceLoadRank], minDelayedLoad)
+	}
+}
+
+func (neighbor *link) getLoad() float64 { return float64(neighbor.status.UplinkLoad) / math.MaxUint8 }
+
+// getRequestDelay returns how long the offers of neighbor are left to other links.
+func (gossip *Gossip) getRequestDelay(neighbor *link) time.Duration {
+	return time.Duration(max(neighbor.getLoad()-gossip.loads.reference, 0) / (1 - minDelayedLoad) * float64(maxRequestDelay))
+}
