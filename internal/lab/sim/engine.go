@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,91 +11,79 @@ const (
 	// A worker takes about shardsPerWorker shards per window, which balances the load.
 	shardsPerWorker   = 16
 	minPeersPerWorker = 8
-	eventsPerBlock    = 16
 )
 
-// engine runs peers in parallel, one window of simulated time after another. No
-// delay between peers is shorter than a window, so within one they are independent.
+// engine runs peers in parallel, one window of simulated time after another. The delay between two peers is at least
+// the length of a window plus the slack of each. So a peer may leave an event until its slack before the end of the
+// window, and then run until its slack after that end: no event that is sent in the window can arrive earlier. That
+// gives each visit to a peer, which starts with a cold cache, more events.
 type engine struct {
 	start, windowLength time.Duration
-	// window numbers the current window, which ends at windowEnd.
-	window    int64
+	// windowEnd is that of the current window, and parity alternates between windows.
 	windowEnd time.Duration
+	parity    int
+	// barrierAt is the end of the next window at which all peers have the same time.
+	barrierAt time.Duration
 
-	peersPerShard int
-	shards        []*shard
-	workers       []*worker
-}
-
-// shard is a range of peers and their future events. One worker at a time runs it.
-type shard struct {
-	index int
 	peers []peer
-	// tickTimes holds when each peer's core is due, so that an idle peer is not touched.
-	tickTimes      []time.Duration
-	eventsByWindow map[int64]*eventBlock
-	spareBlocks    *eventBlock
+	// timings is indexed like peers, and apart from them so that an idle peer is not touched.
+	timings []timing
+	// A shard is a range of peers that one worker at a time runs.
+	peersPerShard, shardCount int
+	workers                   []*worker
 }
 
-// eventBlock is part of a window's bucket. Blocks have one size, so that a distant
-// window with few events does not hold on to the memory of a busy one.
-type eventBlock struct {
-	next   *eventBlock
-	count  int
-	events [eventsPerBlock]event
+// timing decides when a peer runs.
+type timing struct {
+	// dueAt is the time of the peer's next event or tick.
+	dueAt, slack time.Duration
+	queue        eventQueue
 }
 
 // worker is the state of one goroutine.
 type worker struct {
 	engine *engine
 	// mailboxes holds the events sent to each shard, by parity of the window of sending.
-	mailboxes [2][][]event
-	// pending holds the running peer's events of this window, in descending order.
-	pending []event
-	// firstEvent and nextEvent chain the events of bucket by peer. 0 ends a chain,
-	// and other values are an index + 1.
-	bucket                []*event
-	firstEvent, nextEvent []int32
-	arrivalTimes          []time.Duration
-	resolved              resolvedMessages
+	mailboxes    [2][][]event
+	current      event
+	arrivalTimes []time.Duration
+	resolved     resolvedMessages
 }
 
-// newEngine distributes peers over shards.
+// newEngine returns an engine whose peers have no slack.
 func newEngine(peers []peer, start, windowLength time.Duration, workerCount int) *engine {
 	workerCount = max(1, min(workerCount, len(peers)/minPeersPerWorker))
 	created := &engine{
 		start: start, windowLength: windowLength, windowEnd: start,
-		peersPerShard: max(minPeersPerWorker/2, len(peers)/(workerCount*shardsPerWorker)),
+		peers: peers, timings: slices.Repeat([]timing{{dueAt: never}}, len(peers)), peersPerShard: len(peers),
 	}
-	for members := range slices.Chunk(peers, created.peersPerShard) {
-		added := &shard{
-			index: len(created.shards), peers: members, eventsByWindow: map[int64]*eventBlock{},
-			tickTimes: slices.Repeat([]time.Duration{never}, len(members)),
-		}
-		for index := range members {
-			members[index].shard = added
-		}
-		created.shards = append(created.shards, added)
+	if workerCount > 1 {
+		created.peersPerShard = max(minPeersPerWorker/2, len(peers)/(workerCount*shardsPerWorker))
+	}
+	created.shardCount = divideUp(len(peers), created.peersPerShard)
+	for index := range peers {
+		peers[index].timing = &created.timings[index]
 	}
 	for range workerCount {
 		created.workers = append(created.workers, &worker{
-			engine:     created,
-			mailboxes:  [2][][]event{make([][]event, len(created.shards)), make([][]event, len(created.shards))},
-			firstEvent: make([]int32, created.peersPerShard),
-			resolved:   resolvedMessages{},
+			engine:    created,
+			mailboxes: [2][][]event{make([][]event, created.shardCount), make([][]event, created.shardCount)},
+			resolved:  resolvedMessages{},
 		})
 	}
 	return created
 }
 
-// runWindow advances every peer through the next window and returns its end.
-func (engine *engine) runWindow() time.Duration {
+// runWindow runs the next window and returns its end. Peers without slack are then at that time. If it is not before
+// barrierAt, so are all others. barrierAt must not fall until it is reached.
+func (engine *engine) runWindow(barrierAt time.Duration) time.Duration {
 	engine.skipIdleWindows()
 	engine.windowEnd += engine.windowLength
+	engine.barrierAt = max(engine.getWindowStart(barrierAt-1)+engine.windowLength, engine.windowEnd)
 	var takenCount atomic.Int64
 	runShards := func(running *worker) {
-		for index := takenCount.Add(1) - 1; index < int64(len(engine.shards)); index = takenCount.Add(1) - 1 {
-			running.runShard(engine.shards[index])
+		for index := int(takenCount.Add(1) - 1); index < engine.shardCount; index = int(takenCount.Add(1) - 1) {
+			running.runShard(index)
 		}
 	}
 	var group sync.WaitGroup
@@ -105,116 +92,82 @@ func (engine *engine) runWindow() time.Duration {
 	}
 	runShards(engine.workers[0])
 	group.Wait()
-	engine.window++
+	engine.parity ^= 1
 	return engine.windowEnd
+}
+
+// getWindowStart returns the start of the window that contains at, or of the first.
+func (engine *engine) getWindowStart(at time.Duration) time.Duration {
+	return engine.start + max(at-engine.start, 0)/engine.windowLength*engine.windowLength
 }
 
 // skipIdleWindows advances to the next event if no process runs, so that an outage of days costs nothing.
 func (engine *engine) skipIdleWindows() {
-	for _, checked := range engine.shards {
-		if slices.Min(checked.tickTimes) != never {
+	dueAt := never
+	for index := range engine.peers {
+		if engine.peers[index].tickTime != never {
+			return
+		}
+		dueAt = min(dueAt, engine.timings[index].dueAt)
+	}
+	for _, sender := range engine.workers {
+		if slices.ContainsFunc(sender.mailboxes[engine.parity^1], func(mail []event) bool { return len(mail) > 0 }) {
 			return
 		}
 	}
-	for _, sender := range engine.workers {
-		if slices.ContainsFunc(sender.mailboxes[(engine.window+1)%2], func(mail []event) bool { return len(mail) > 0 }) {
-			return
-		}
-	}
-	var windows []int64
-	for _, checked := range engine.shards {
-		windows = slices.AppendSeq(windows, maps.Keys(checked.eventsByWindow))
-	}
-	if len(windows) > 0 {
-		engine.window = slices.Min(windows)
-		engine.windowEnd = engine.start + time.Duration(engine.window)*engine.windowLength
+	if dueAt != never {
+		engine.windowEnd = max(engine.windowEnd, engine.getWindowStart(dueAt))
 	}
 }
 
-// store puts an event into the bucket of its window.
-func (engine *engine) store(target *shard, stored *event) {
-	window := int64((stored.at - engine.start) / engine.windowLength)
-	block := target.eventsByWindow[window]
-	if block == nil || block.count == eventsPerBlock {
-		added := target.spareBlocks
-		if added == nil {
-			added = new(eventBlock)
-		}
-		target.spareBlocks, added.next = added.next, block
-		block, target.eventsByWindow[window] = added, added
-	}
-	block.events[block.count] = *stored
-	block.count++
+// addEvent queues an event for the peer of timing.
+func (timing *timing) addEvent(added *event) {
+	timing.queue.push(added)
+	timing.dueAt = min(timing.dueAt, added.at)
 }
 
-// collectMail stores the events that were sent to target in the previous window.
-func (engine *engine) collectMail(target *shard) {
+// collectMail queues the events that were sent to a shard in the previous window.
+func (engine *engine) collectMail(shardIndex int) {
 	for _, sender := range engine.workers {
-		mailbox := &sender.mailboxes[(engine.window+1)%2][target.index]
+		mailbox := &sender.mailboxes[engine.parity^1][shardIndex]
 		if len(*mailbox) == 0 {
 			continue
 		}
 		for index := range *mailbox {
-			engine.store(target, &(*mailbox)[index])
+			mail := &(*mailbox)[index]
+			engine.timings[mail.to].addEvent(mail)
 		}
 		clear(*mailbox)
 		*mailbox = (*mailbox)[:0]
 	}
 }
 
-// runShard processes each peer's events of the window together, so that the
-// peer's state is loaded into the cache once.
-func (worker *worker) runShard(running *shard) {
+// runShard runs those peers of a shard that cannot wait for the next window.
+func (worker *worker) runShard(shardIndex int) {
 	engine := worker.engine
-	engine.collectMail(running)
-	blocks := running.eventsByWindow[engine.window]
-	delete(running.eventsByWindow, engine.window)
-
-	firstPeer := running.index * engine.peersPerShard
-	clear(worker.firstEvent)
-	worker.bucket, worker.nextEvent = worker.bucket[:0], worker.nextEvent[:0]
-	for block := blocks; block != nil; block = block.next {
-		for index := range block.count {
-			worker.bucket = append(worker.bucket, &block.events[index])
-			first := &worker.firstEvent[int(block.events[index].to)-firstPeer]
-			worker.nextEvent, *first = append(worker.nextEvent, *first), int32(len(worker.bucket))
+	engine.collectMail(shardIndex)
+	first, isBarrier := shardIndex*engine.peersPerShard, engine.windowEnd == engine.barrierAt
+	for index := first; index < min(first+engine.peersPerShard, len(engine.peers)); index++ {
+		if timing := &engine.timings[index]; timing.dueAt < engine.windowEnd-timing.slack || isBarrier && timing.dueAt < engine.windowEnd {
+			timing.dueAt = worker.runPeer(&engine.peers[index], min(engine.windowEnd+timing.slack, engine.barrierAt))
 		}
-	}
-	for offset, tickTime := range running.tickTimes {
-		if worker.firstEvent[offset] == 0 && tickTime >= engine.windowEnd {
-			continue
-		}
-		for chained := worker.firstEvent[offset]; chained != 0; chained = worker.nextEvent[chained-1] {
-			worker.pending = append(worker.pending, *worker.bucket[chained-1])
-		}
-		slices.SortFunc(worker.pending, compareEventsDescending)
-		running.tickTimes[offset] = worker.runPeer(&running.peers[offset])
-	}
-	for blocks != nil {
-		freed := blocks
-		blocks = freed.next
-		*freed = eventBlock{next: running.spareBlocks}
-		running.spareBlocks = freed
 	}
 }
 
-func compareEventsDescending(a, b event) int { return compareEvents(b, a) }
-
-// runPeer processes the pending events and due ticks, and returns the next tick time.
-func (worker *worker) runPeer(running *peer) time.Duration {
+// runPeer processes the events and ticks before end, and returns the time of the next one.
+func (worker *worker) runPeer(running *peer, end time.Duration) time.Duration {
 	running.worker = worker
-	for {
-		last := len(worker.pending) - 1
-		switch {
-		case last >= 0 && worker.pending[last].at <= running.tickTime:
-			next := worker.pending[last]
-			worker.pending, running.now = worker.pending[:last], next.at
-			running.handleEvent(&next)
-		case running.tickTime < worker.engine.windowEnd:
+	for queue := &running.timing.queue; ; {
+		switch eventTime := queue.getNextTime(); {
+		case min(eventTime, running.tickTime) >= end:
+			return min(eventTime, running.tickTime)
+		case eventTime <= running.tickTime:
+			queue.pop(&worker.current)
+			running.now = eventTime
+			running.handleEvent(&worker.current)
+		default:
 			running.now = running.tickTime
 			running.tick()
-		default:
-			return running.tickTime
 		}
 	}
 }
@@ -225,19 +178,14 @@ func (peer *peer) setTimer(at time.Duration, timer event) {
 	if timer.kind.isProcessTimer() {
 		timer.number = peer.startCount
 	}
-	if engine := peer.simulation.engine; at >= engine.windowEnd {
-		engine.store(peer.shard, &timer)
-		return
-	}
-	index, _ := slices.BinarySearchFunc(peer.worker.pending, timer, compareEventsDescending)
-	peer.worker.pending = slices.Insert(peer.worker.pending, index, timer)
+	peer.timing.addEvent(&timer)
 }
 
-// postArrival schedules an event for peer arrival.to, at least one window ahead.
+// postArrival schedules an event for peer arrival.to, at least the delay of their path ahead.
 func (peer *peer) postArrival(at time.Duration, arrival event) {
 	arrival.at, arrival.from, arrival.sequence = at, peer.index, peer.takeSequence()
 	engine := peer.worker.engine
-	mailbox := &peer.worker.mailboxes[engine.window%2][int(arrival.to)/engine.peersPerShard]
+	mailbox := &peer.worker.mailboxes[engine.parity][int(arrival.to)/engine.peersPerShard]
 	*mailbox = append(*mailbox, arrival)
 }
 

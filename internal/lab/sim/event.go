@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -70,11 +69,11 @@ type event struct {
 	packet        wire.Packet
 }
 
-// compareEvents is the total order in which a peer processes its events. It
-// does not depend on shards or workers, which makes a run deterministic.
-func compareEvents(a, b event) int {
-	if a.at != b.at {
-		return cmp.Compare(a.at, b.at)
+// isBefore is the total order in which a peer processes its events. It
+// does not depend on shards, workers or slack, which makes a run deterministic.
+func (first *event) isBefore(other *event) bool {
+	if first.at != other.at {
+		return first.at < other.at
 	}
-	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.sequence, b.sequence))
+	return first.from < other.from || first.from == other.from && first.sequence < other.sequence
 }

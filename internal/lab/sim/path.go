@@ -13,9 +13,9 @@ const minDelay = time.Millisecond
 
 // paths describes the network between the peers' uplinks. It is immutable.
 type paths struct {
-	plan       *scenario.Plan
-	jitter     time.Duration
-	partitions []partition
+	plan                     *scenario.Plan
+	jitter, leastAccessDelay time.Duration
+	partitions               []partition
 }
 
 // partition drops traffic between a minority and the other peers.
@@ -26,7 +26,10 @@ type partition struct {
 }
 
 func newPaths(plan *scenario.Plan) paths {
-	created := paths{plan: plan, jitter: plan.Network.Jitter.Duration()}
+	created := paths{plan: plan, jitter: plan.Network.Jitter.Duration(), leastAccessDelay: never}
+	for _, planned := range plan.Peers {
+		created.leastAccessDelay = min(created.leastAccessDelay, planned.AccessDelay)
+	}
 	for _, planned := range plan.Events {
 		if planned.Kind == scenario.EventHeal {
 			created.partitions[len(created.partitions)-1].until = planned.At
@@ -48,12 +51,11 @@ func (paths *paths) getDelay(from, to roster.Index) time.Duration {
 }
 
 // getLeastDelay returns a lower bound of getDelay.
-func (paths *paths) getLeastDelay() time.Duration {
-	least := never
-	for index := range roster.Index(len(paths.plan.Peers)) {
-		least = min(least, paths.getDelay(index, index))
-	}
-	return least
+func (paths *paths) getLeastDelay() time.Duration { return max(2*paths.leastAccessDelay, minDelay) }
+
+// getSlack returns a peer's part of a delay beyond getLeastDelay. No path is shorter than that plus the slack of both ends.
+func (paths *paths) getSlack(index roster.Index) time.Duration {
+	return max(paths.plan.Peers[index].AccessDelay+paths.leastAccessDelay-paths.getLeastDelay(), 0)
 }
 
 // getOpenTime returns the first time from at on at which no partition drops the

@@ -218,3 +218,26 @@ func TestBarrierHookAndCancellation(t *testing.T) {
 			err, startCount.Load(), barrierTimes, expected)
 	}
 }
+
+// Only runs above maxObservedPeerCount give peers slack, and AtBarrier removes it.
+func TestSlackChangesNoResult(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []string{"[30, 160]", "[0, 60]"} {
+		run := func(options Options) *Result {
+			result := runPlan(t, scenariotest.ParsePlan(t, `
+				peers = 260
+				cipher_suite = "fast"
+				warm_up_s = 3
+				drain_limit_s = 1
+				network = {round_trip_ms = `+roundTrip+`, loss = 0.005, uplink_mbit = [20, 50]}
+				phase = [{duration_s = 4, rate = 10}]
+				fault = [{kind = "crash", share = 0.1, at_s = 1, duration_s = 1}]`), options)
+			result.Report.WallS = 0
+			return result
+		}
+		expected, actual := run(Options{WorkerCount: 1, AtBarrier: func(time.Duration) {}}), run(Options{WorkerCount: 3})
+		if expected.Traffic.FrameCount == 0 || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("with round trips of %s ms, slack gave %+v; expected %+v with frames", roundTrip, actual, expected)
+		}
+	}
+}
