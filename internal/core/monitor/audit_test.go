@@ -74,7 +74,6 @@ func newAuditor() *monitor.Auditor {
 
 func newLargeSchedule(t *testing.T, memberCount int) *schedule.Schedule {
 	duties := schedule.New(rostertest.NewNetwork(t, memberCount, nil).Roster)
-	duties.EnableCache()
 	return duties
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"math/bits"
+	"sync/atomic"
 
 	"treecast/internal/format/keys"
 )
@@ -20,57 +21,79 @@ type permutation struct {
 	size     uint32
 	halfBits int
 	buffer   [aes.BlockSize]byte // a field, because a local would escape to the heap
-	// masks, if not nil, holds 1 + each mask of masksEpoch that has been computed.
-	masks      []uint32
-	masksEpoch uint64
+	seed     [keys.Size]byte
+	// tables is indexed by the parity of the epoch, because a tree can span two.
+	tables [2]*maskTable
 }
 
 func newPermutation(seed [keys.Size]byte, size int) *permutation {
 	block, _ := aes.NewCipher(seed[:]) // the key size is valid
-	return &permutation{block: block, size: uint32(size), halfBits: (bits.Len(uint(size-1)) + 1) / 2}
+	return &permutation{block: block, seed: seed, size: uint32(size), halfBits: (bits.Len(uint(size-1)) + 1) / 2}
 }
 
+// apply repeats a permutation of pairs of halves until the value is in range.
 func (p *permutation) apply(epoch uint64, value int) int {
-	return p.walkCycle(value, func(left, right uint32) (uint32, uint32) {
+	table := p.getMaskTable(epoch)
+	for left, right := p.splitValue(value); ; {
 		for step := range feistelRoundCount {
-			left, right = right, left^p.computeMask(epoch, step, right)
+			left, right = right, left^p.getMask(table, step, right)
 		}
-		return left, right
-	})
+		if result := left<<p.halfBits | right; result < p.size {
+			return int(result)
+		}
+	}
 }
 
 func (p *permutation) invert(epoch uint64, value int) int {
-	return p.walkCycle(value, func(left, right uint32) (uint32, uint32) {
+	table := p.getMaskTable(epoch)
+	for left, right := p.splitValue(value); ; {
 		for step := feistelRoundCount - 1; step >= 0; step-- {
-			left, right = right^p.computeMask(epoch, step, left), left
+			left, right = right^p.getMask(table, step, left), left
 		}
-		return left, right
-	})
-}
-
-// walkCycle repeats a permutation of pairs of halves until the value is in range.
-func (p *permutation) walkCycle(value int, permuteHalves func(left, right uint32) (uint32, uint32)) int {
-	for current := uint32(value); ; {
-		left, right := permuteHalves(current>>p.halfBits, current&(1<<p.halfBits-1))
-		if current = left<<p.halfBits | right; current < p.size {
-			return int(current)
+		if result := left<<p.halfBits | right; result < p.size {
+			return int(result)
 		}
 	}
 }
 
-func (p *permutation) computeMask(epoch uint64, step int, half uint32) uint32 {
-	if p.masks == nil {
-		return p.encrypt(epoch, step, half) & (1<<p.halfBits - 1)
+func (p *permutation) splitValue(value int) (left, right uint32) {
+	return uint32(value) >> p.halfBits, uint32(value) & (1<<p.halfBits - 1)
+}
+
+// maskTable caches the round function of one epoch, in 4 KiB at 50,000 relays.
+type maskTable struct {
+	seed     [keys.Size]byte
+	halfBits int
+	epoch    uint64
+	// masks holds 1 + each mask that has been computed.
+	masks []atomic.Uint32
+}
+
+// sharedMaskTables is a direct-mapped cache, through which the nodes of a simulation fill one table together.
+var sharedMaskTables [16]atomic.Pointer[maskTable]
+
+func (p *permutation) getMaskTable(epoch uint64) *maskTable {
+	table := p.tables[epoch%2]
+	if table != nil && table.epoch == epoch {
+		return table
 	}
-	if epoch != p.masksEpoch {
-		p.masksEpoch = epoch
-		clear(p.masks)
+	slot := &sharedMaskTables[(epoch+uint64(p.seed[0]))%uint64(len(sharedMaskTables))]
+	if table = slot.Load(); table == nil || table.epoch != epoch || table.seed != p.seed || table.halfBits != p.halfBits {
+		table = &maskTable{p.seed, p.halfBits, epoch, make([]atomic.Uint32, feistelRoundCount<<p.halfBits)}
+		slot.Store(table)
 	}
-	mask := &p.masks[half*feistelRoundCount+uint32(step)]
-	if *mask == 0 {
-		*mask = 1 + p.encrypt(epoch, step, half)&(1<<p.halfBits-1)
+	p.tables[epoch%2] = table
+	return table
+}
+
+func (p *permutation) getMask(table *maskTable, step int, half uint32) uint32 {
+	slot := &table.masks[half*feistelRoundCount+uint32(step)]
+	mask := slot.Load()
+	if mask == 0 {
+		mask = 1 + p.encrypt(table.epoch, step, half)&(1<<p.halfBits-1)
+		slot.Store(mask)
 	}
-	return *mask - 1
+	return mask - 1
 }
 
 // hash is a pseudo-random function that is independent of the permutations.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -34,14 +35,16 @@ func TestPermutationDependsOnSeedAndEpoch(t *testing.T) {
 	}
 }
 
-func TestCachedMasksGiveTheSamePermutation(t *testing.T) {
-	const size = 1000
-	plain, cached := newPermutation([32]byte{1}, size), &Schedule{order: newPermutation([32]byte{1}, size)}
-	cached.EnableCache()
-	for _, epoch := range []uint64{0, 7, 0} {
-		for value := range size {
-			if cached.order.apply(epoch, value) != plain.apply(epoch, value) || cached.order.invert(epoch, value) != plain.invert(epoch, value) {
-				t.Fatalf("value %d of epoch %d differs with the cache", value, epoch)
+// All of these permutations and epochs use one slot of sharedMaskTables.
+func TestCachedMasksAreThoseOfTheirSeedSizeAndEpoch(t *testing.T) {
+	orders := []*permutation{newPermutation([32]byte{1}, 1000), newPermutation([32]byte{1, 1}, 1000), newPermutation([32]byte{1, 1}, 200)}
+	for _, epoch := range []uint64{0, uint64(len(sharedMaskTables)), 0} {
+		for _, order := range slices.Concat(orders, orders[:1], orders[:1]) {
+			for index := range uint32(feistelRoundCount << order.halfBits) {
+				step, half := int(index%feistelRoundCount), index/feistelRoundCount
+				if actual, expected := order.getMask(order.getMaskTable(epoch), step, half), order.encrypt(epoch, step, half)%(1<<order.halfBits); actual != expected {
+					t.Fatalf("mask %d of epoch %d is %d; expected %d", index, epoch, actual, expected)
+				}
 			}
 		}
 	}
