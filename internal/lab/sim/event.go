@@ -61,6 +61,7 @@ type event struct {
 	// sequence numbers the events that from has created.
 	sequence      uint64
 	number        int32
+	frameSize     int32
 	kind          eventKind
 	handshakeStep uint8
 	missingCount  uint8

@@ -47,7 +47,7 @@ func (peer *peer) countIngress(arrival *event) {
 	case frame == nil:
 		totals[IngressHandshakes] += uint64(size)
 	default:
-		remainingSize := frame.Size()
+		remainingSize := int(arrival.frameSize)
 		totals[IngressLinkHeaders] += uint64(size - remainingSize)
 		count := func(cause IngressCause, partSize int) {
 			totals[cause] += uint64(partSize)
