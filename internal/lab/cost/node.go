@@ -55,10 +55,7 @@ func RunNode(parent context.Context, configFile string, input io.Reader) error {
 			if os.Getenv(withholdingVariable) != "" {
 				return wrapInDropper(node.New(config, unused.NextTick()), config)
 			}
-			return &injector{
-				Node: node.New(config, unused.NextTick()), load: &load, fail: fail, nextNumber: int(config.Self),
-				network: config.Roster.NetworkID(), timetable: schedule.NewTimetable(config.Roster.Parameters), channels: map[int]*channel{},
-			}
+			return newInjector(config, unused.NextTick(), &load, fail)
 		},
 	})
 	if parent.Err() == nil {
@@ -100,6 +97,7 @@ type injector struct {
 	*node.Node
 	load      *atomic.Pointer[Load]
 	fail      func(error)
+	index     int
 	network   keys.NetworkID
 	timetable schedule.Timetable
 
@@ -114,6 +112,13 @@ type channel struct {
 	last message.Reference
 }
 
+func newInjector(config node.Config, now clock.Local, load *atomic.Pointer[Load], fail func(error)) *injector {
+	return &injector{
+		Node: node.New(config, now), load: load, fail: fail, index: int(config.Self), nextNumber: int(config.Self),
+		network: config.Roster.NetworkID(), timetable: schedule.NewTimetable(config.Roster.Parameters), channels: map[int]*channel{},
+	}
+}
+
 // NextTick implements node.Core.
 func (injector *injector) NextTick() clock.Local {
 	return min(injector.Node.NextTick(), injector.releaseAt)
@@ -125,7 +130,8 @@ func (injector *injector) Tick(now clock.Local) {
 		treeDuration := injector.timetable.TreeDuration()
 		round := injector.timetable.GetRound(clock.Network(now).Add(-treeDuration))
 		injector.releaseAt = clock.Local(injector.timetable.GetRoundStart(round + 1).Add(treeDuration))
-		if load := injector.load.Load(); load != nil {
+		// An offline node runs until its kill arrives, and would repeat the numbers of an honest one.
+		if load := injector.load.Load(); load != nil && injector.index < load.CountHonestNodes() {
 			for ; injector.nextNumber < load.CountDueTips(time.Unix(0, int64(now))); injector.nextNumber += load.CountHonestNodes() {
 				injector.releaseTip(now, load)
 			}
