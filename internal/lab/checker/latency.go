@@ -19,6 +19,12 @@ type Service struct {
 	SubmitTo99P50S *float64 `json:"submit_to_99_p50_s"`
 	SubmitTo99P99S *float64 `json:"submit_to_99_p99_s"`
 	SubmitTo99MaxS *float64 `json:"submit_to_99_max_s"`
+	// SenderStopped counts the other stored submissions, whose sender crashed or paused. The next two are their times,
+	// and AllTo99P99S covers both kinds.
+	SenderStopped         int      `json:"sender_stopped"`
+	SenderStoppedTo99P50S *float64 `json:"sender_stopped_to_99_p50_s"`
+	SenderStoppedTo99MaxS *float64 `json:"sender_stopped_to_99_max_s"`
+	AllTo99P99S           *float64 `json:"all_to_99_p99_s"`
 	// These are the part of that time which gossip and the log take. It starts at the first honest leaf's release in
 	// the simulator, and at the first delivery in the runner.
 	ReleaseTo99P50S *float64 `json:"release_to_99_p50_s"`
@@ -63,7 +69,7 @@ func (checker *Checker) addService(report *Report, reaches []reach, end time.Dur
 // happened at end, that time is a lower bound.
 func (checker *Checker) measureService(first, limit int, reaches []reach, end time.Duration) (Outcomes, Service) {
 	var outcomes Outcomes
-	var submitToAnswer, submitToReach, releaseToReach, acceptToReach, submitToAccept []time.Duration
+	var submitToAnswer, submitToReach, stoppedToReach, releaseToReach, acceptToReach, submitToAccept []time.Duration
 	for number := first; number < limit; number++ {
 		record, sender := &checker.broadcasts[number], checker.getSender(number)
 		outcomes.add(record)
@@ -73,6 +79,8 @@ func (checker *Checker) measureService(first, limit int, reaches []reach, end ti
 		}
 		if checker.hasLatency(number, reachedAt) {
 			submitToReach = append(submitToReach, reachedAt-record.submittedAt)
+		} else if record.isStored() {
+			stoppedToReach = append(stoppedToReach, reachedAt-record.submittedAt)
 		}
 		if releasedAt := reaches[number].releasedAt; record.isStored() && releasedAt <= reachedAt {
 			releaseToReach = append(releaseToReach, reachedAt-releasedAt)
@@ -83,17 +91,21 @@ func (checker *Checker) measureService(first, limit int, reaches []reach, end ti
 		}
 	}
 	return outcomes, Service{
-		RefusedShare:       outcomes.computeRefusedShare(),
-		AnswerP99S:         computePercentile(submitToAnswer, 99),
-		SubmitTo99P50S:     computePercentile(submitToReach, 50),
-		SubmitTo99P99S:     computePercentile(submitToReach, 99),
-		SubmitTo99MaxS:     computePercentile(submitToReach, 100),
-		ReleaseTo99P50S:    computePercentile(releaseToReach, 50),
-		ReleaseTo99P99S:    computePercentile(releaseToReach, 99),
-		AcceptTo99MaxS:     computePercentile(acceptToReach, 100),
-		SubmitToAcceptP50S: computePercentile(submitToAccept, 50),
-		SubmitToAcceptP99S: computePercentile(submitToAccept, 99),
-		SubmitToAcceptMaxS: computePercentile(submitToAccept, 100),
+		RefusedShare:          outcomes.computeRefusedShare(),
+		AnswerP99S:            computePercentile(submitToAnswer, 99),
+		SubmitTo99P50S:        computePercentile(submitToReach, 50),
+		SubmitTo99P99S:        computePercentile(submitToReach, 99),
+		SubmitTo99MaxS:        computePercentile(submitToReach, 100),
+		SenderStopped:         len(stoppedToReach),
+		SenderStoppedTo99P50S: computePercentile(stoppedToReach, 50),
+		SenderStoppedTo99MaxS: computePercentile(stoppedToReach, 100),
+		AllTo99P99S:           computePercentile(slices.Concat(submitToReach, stoppedToReach), 99),
+		ReleaseTo99P50S:       computePercentile(releaseToReach, 50),
+		ReleaseTo99P99S:       computePercentile(releaseToReach, 99),
+		AcceptTo99MaxS:        computePercentile(acceptToReach, 100),
+		SubmitToAcceptP50S:    computePercentile(submitToAccept, 50),
+		SubmitToAcceptP99S:    computePercentile(submitToAccept, 99),
+		SubmitToAcceptMaxS:    computePercentile(submitToAccept, 100),
 	}
 }
 

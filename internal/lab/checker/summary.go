@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -27,6 +28,8 @@ func (report *Report) FormatSummary() string {
 	}{
 		{"submit to 99%% of peers: p50 %.2f s, p99 %.2f s, max %.2f s",
 			[]*float64{report.SubmitTo99P50S, report.SubmitTo99P99S, report.SubmitTo99MaxS}},
+		{"  " + strconv.Itoa(report.SenderStopped) + " more, whose sender stopped: p50 %.2f s, max %.2f s; p99 with them %.2f s",
+			[]*float64{report.SenderStoppedTo99P50S, report.SenderStoppedTo99MaxS, report.AllTo99P99S}},
 		{"release to 99%% of peers: p50 %.2f s, p99 %.2f s", []*float64{report.ReleaseTo99P50S, report.ReleaseTo99P99S}},
 		{"submit to acceptance: p50 %.2f s, p99 %.2f s, max %.2f s",
 			[]*float64{report.SubmitToAcceptP50S, report.SubmitToAcceptP99S, report.SubmitToAcceptMaxS}},
