@@ -47,8 +47,6 @@ type fixture struct {
 	reportLossProbability float64
 	// lossLayer, if not 0, is the only layer whose relays isLost applies to as senders.
 	lossLayer int
-	// losesOnlyDelayed limits isLost to the probes that a relay has delayed.
-	losesOnlyDelayed bool
 	// withholdsProbes says whether a member ignores its orders.
 	withholdsProbes func(member roster.Index) bool
 }
@@ -126,11 +124,10 @@ func (f *fixture) reportProbes(orders []wire.AddressedPacket) {
 	for _, sent := range orders {
 		order, parent, isAlive := sent.Packet.PathOrder, sent.To, f.withholdsProbes == nil || !f.withholdsProbes(sent.To)
 		for index, relay := range order.Path {
-			round, delay := order.GetRound(index+1, f.Roster.Parameters.GetDelayLayer())
-			key := duty{relay, round, uint8(index + 1)}
+			key := duty{relay, order.Round, uint8(index + 1)}
 			digests := digestsByDuty[key]
-			f.slotSecond = uint64(timetable.GetSlot(round, index+1).Start) / uint64(time.Second)
-			isAtRisk := index > 0 && (f.lossLayer == 0 || f.lossLayer == index) && (!f.losesOnlyDelayed || delay > 0)
+			f.slotSecond = uint64(timetable.GetSlot(order.Round, index+1).Start) / uint64(time.Second)
+			isAtRisk := index > 0 && (f.lossLayer == 0 || f.lossLayer == index) && !f.Roster.Parameters.IsPairLayer(index)
 			if isAlive = isAlive && !f.isOffline(relay) && (!isAtRisk || !f.isLost(parent, relay)); isAlive {
 				digests = append(digests, onion.ComputePathDigest(order, index+1))
 			}
@@ -268,28 +265,34 @@ func (f *fixture) getColluderShare() float64 {
 }
 
 func TestFramingHardlyRaisesTheColludersShare(t *testing.T) {
-	const maxShare = 20.0 / (memberCount - 6)
+	const maxShare, seedCount, sampleCount = 20.0 / (memberCount - 6), 8, 60
 	for _, attack := range []struct{ victimCount, secondsPerVictimSet int }{{20, 1000}, {5, 1000}, {2, 30}, {5, 60}, {10, 120}} {
-		f := newFixture(t)
-		isVictim := func(member roster.Index) bool {
-			return !isColluder(member) && (int(member)+f.second/attack.secondsPerVictimSet*attack.victimCount)%80 < attack.victimCount
-		}
-		f.isLost = func(from, to roster.Index) bool {
-			return isColluder(from) && isVictim(to) || isVictim(from) && isColluder(to)
-		}
-		shareSum, victimCount, colluderCount := 0.0, 0, 0
-		for range 60 {
+		var share, victimCount, colluderCount float64
+		for seed := range seedCount {
+			f := newFixture(t)
+			f.Random = rand.NewChaCha8([32]byte{byte(seed + 1)})
+			f.restart()
 			f.run(10)
-			shareSum += f.getColluderShare()
-			victimCount, colluderCount = victimCount+f.countLeftOut(0, 79), colluderCount+f.countLeftOut(80, 99)
+			isVictim := func(member roster.Index) bool {
+				return !isColluder(member) && (int(member)+f.second/attack.secondsPerVictimSet*attack.victimCount)%80 < attack.victimCount
+			}
+			f.isLost = func(from, to roster.Index) bool {
+				return isColluder(from) && isVictim(to) || isVictim(from) && isColluder(to)
+			}
+			for range sampleCount {
+				f.run(10)
+				share += f.getColluderShare() / (seedCount * sampleCount)
+				victimCount += float64(f.countLeftOut(0, 79)) / (seedCount * sampleCount)
+				colluderCount += float64(f.countLeftOut(80, 99)) / (seedCount * sampleCount)
+			}
 		}
 		// The share alone would allow 3.7 victims for each colluder that is left out.
-		t.Logf("%+v: %.1f victims and %.1f colluders are left out on average", attack, float64(victimCount)/60, float64(colluderCount)/60)
-		if victimCount > colluderCount+60 || victimCount > 14*60 {
+		t.Logf("%+v: %.1f victims and %.1f colluders are left out on average", attack, victimCount, colluderCount)
+		if victimCount > colluderCount+1 || victimCount > 14 {
 			t.Errorf("%+v: expected at most one more victim than colluders, and at most 14", attack)
 		}
-		if mean := shareSum / 60; mean > maxShare {
-			t.Errorf("%+v: the colluders are %.3f of the pools on average; expected at most %.3f", attack, mean, maxShare)
+		if share > maxShare {
+			t.Errorf("%+v: the colluders are %.3f of the pools on average; expected at most %.3f", attack, share, maxShare)
 		}
 	}
 }
@@ -437,13 +440,16 @@ func TestFramingInOneLayerKeepsFewRelaysOut(t *testing.T) {
 	}
 }
 
-func TestDroppersOfDelayedCellsLeave(t *testing.T) {
+// The fixture loses nothing after a pair, as if the other twin forwarded it.
+func TestTwinEarnsADropperNoReturn(t *testing.T) {
 	f := newFixtureWithRelays(t, memberCount, func(parameters *roster.Parameters) {
-		parameters.MergeLayer, parameters.MergeWindow, parameters.MinCopyCount = 4, 10, 3
+		parameters.Fanout, parameters.MergeLayer, parameters.MinCopyCount, parameters.MaxCopyCount = shape.Fanout{2, 1, 1, 1, 1, 1}, 4, 1, 2
 	})
-	f.isLost, f.losesOnlyDelayed = dropAtColluders, true
-	if f.run(400); f.countLeftOut(80, 99) < 16 || f.countLeftOut(0, 79) > 0 {
-		t.Errorf("%d droppers and %d honest relays are left out; expected at least 16, and 0",
-			f.countLeftOut(80, 99), f.countLeftOut(0, 79))
+	f.isLost = dropAtColluders
+	f.run(40)
+	for range 900 {
+		if f.run(1); f.countLeftOut(80, 99) != 20 {
+			t.Fatalf("second %d: %d droppers are left out; expected 20", f.second, f.countLeftOut(80, 99))
+		}
 	}
 }

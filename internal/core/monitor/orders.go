@@ -7,7 +7,6 @@ import (
 	"treecast/internal/core/availability"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
-	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
 )
 
@@ -84,7 +83,7 @@ func (monitor *Monitor) orderProbe(now clock.Instant, round uint64, depth, drawC
 	if !exists {
 		return
 	}
-	order := &wire.PathOrder{Round: round, Delay: monitor.sampleDelay(round, depth)}
+	order := &wire.PathOrder{Round: round}
 	if !monitor.samplePath(now.Local, order, emitter, depth) {
 		return
 	}
@@ -92,22 +91,6 @@ func (monitor *Monitor) orderProbe(now clock.Instant, round uint64, depth, drawC
 	_, _ = monitor.Random.Read(order.Seed[:]) // Source.Read never fails
 	monitor.addProbe(emitter, order)
 	monitor.Output.SendPacket(emitter, wire.Packet{PathOrder: order})
-}
-
-// areOnlyDelayedHopsFailing reports whether the losses are in a class that few of the cover's cells have.
-func (monitor *Monitor) areOnlyDelayedHopsFailing() bool {
-	isFailing := func(hops hopAverage) bool { return hops.getSuccess() < alertHopSuccess }
-	return monitor.hops.getSuccess() >= alertHopSuccess && monitor.isAlert() && slices.ContainsFunc(monitor.classHops[shape.MaxLayerCount:], isFailing)
-}
-
-// sampleDelay draws the delay that a tree of cover has in round, or a window's if only those fail.
-func (monitor *Monitor) sampleDelay(round uint64, depth int) uint8 {
-	parameters := monitor.Roster.Parameters
-	if depth <= parameters.GetDelayLayer() || monitor.random.Float64() >= parameters.GetMergedShare() && !monitor.areOnlyDelayedHopsFailing() {
-		return 0
-	}
-	delay := monitor.random.IntN(int(parameters.MergeWindow))
-	return uint8(delay * monitor.Availability.GetStride(monitor.schedule.GetRoundStart(round)))
 }
 
 // samplePath draws as a sender would, except that one relay may be on probation.
@@ -119,12 +102,8 @@ func (monitor *Monitor) samplePath(now clock.Local, order *wire.PathOrder, emitt
 			return false
 		}
 		layer := len(order.Path) + 1
-		round, delay := order.GetRound(layer, monitor.Roster.Parameters.GetDelayLayer())
-		group, _ := monitor.schedule.GetChildGroup(round, layer, parent)
-		if delay > 0 {
-			group, _ = monitor.schedule.GetDelayedGroup(round, int(delay), parent)
-		}
-		relay := monitor.schedule.GetPoolMember(round, layer, group.GetOffset(monitor.random.IntN(group.Size)))
+		group, _ := monitor.schedule.GetChildGroup(order.Round, layer, parent)
+		relay := monitor.schedule.GetPoolMember(order.Round, layer, group.GetOffset(monitor.random.IntN(group.Size)))
 		record := &monitor.standings[relay]
 		if relay == emitter || relay == parent || monitor.isOffline(now, relay) || record.isOutOfPools() &&
 			(hasProbation || !record.hasServedTerm(now) || monitor.random.Float64() >= probationProbability) {

@@ -17,7 +17,7 @@ import (
 const minTransitTimeout = 300 * time.Millisecond
 
 // classCount bounds hop.getClass.
-const classCount = 2 * shape.MaxLayerCount
+const classCount = shape.MaxLayerCount
 
 type duty struct {
 	round uint64
@@ -36,27 +36,19 @@ type hop struct {
 	digest        wire.KeyDigest
 	// isOnProbation: the relay was out of the pools, so it and its neighbors could tell the probe.
 	isOnProbation bool
-	// seesDelay: the relay delays the probe, or gets it with a delay.
-	seesDelay bool
 	// hasReport: the relay reported its duty. isConfirmed: the report has digest.
 	hasReport, isConfirmed bool
 	isJudged               bool
 }
 
-// getClass numbers the kinds of cell that a relay can tell apart by their layer and delay.
-func (step *hop) getClass() int {
-	if step.seesDelay {
-		return shape.MaxLayerCount + int(step.layer) - 1
-	}
-	return int(step.layer) - 1
-}
+// getClass numbers the kinds of cell that a relay can tell apart, which are its layers.
+func (step *hop) getClass() int { return int(step.layer) - 1 }
 
 type probe struct{ path []hop }
 
-// cohort holds the probes with one round and one delay, which pass each layer together.
+// cohort holds the probes of one round, which pass each layer together.
 type cohort struct {
-	// timing has no path.
-	timing           wire.PathOrder
+	round            uint64
 	probes           []probe
 	judgedLayerCount int
 }
@@ -67,16 +59,20 @@ func (monitor *Monitor) discardProbes() {
 	}
 }
 
+// addProbe follows a probe up to its first pair. Each twin's cell hides the loss of the other's, so a later arrival
+// would count as a pass of a relay that drops everything.
 func (monitor *Monitor) addProbe(emitter roster.Index, order *wire.PathOrder) {
-	path, delayLayer := make([]hop, len(order.Path)), monitor.Roster.Parameters.GetDelayLayer()
-	for index, relay := range order.Path {
+	hopCount := len(order.Path)
+	for monitor.Roster.Parameters.IsPairLayer(hopCount - 1) {
+		hopCount--
+	}
+	path := make([]hop, hopCount)
+	for index, relay := range order.Path[:hopCount] {
 		layer := index + 1
-		round, delay := order.GetRound(layer, delayLayer)
-		key := duty{round, relay, uint32(layer)}
+		key := duty{order.Round, relay, uint32(layer)}
 		path[index] = hop{
 			duty: key, emitter: emitter, previousInDuty: monitor.awaited[key], digest: onion.ComputePathDigest(order, layer),
 			isOnProbation: monitor.standings[relay].isOutOfPools(),
-			seesDelay:     delay > 0 || order.Delay > 0 && layer == delayLayer,
 		}
 		monitor.awaited[key] = &path[index]
 		if index > 0 {
@@ -89,11 +85,11 @@ func (monitor *Monitor) addProbe(emitter roster.Index, order *wire.PathOrder) {
 
 func (monitor *Monitor) getOrAddCohort(order *wire.PathOrder) *cohort {
 	for _, existing := range slices.Backward(monitor.cohorts) {
-		if existing.timing.Round == order.Round && existing.timing.Delay == order.Delay {
+		if existing.round == order.Round {
 			return existing
 		}
 	}
-	added := &cohort{timing: wire.PathOrder{Round: order.Round, Delay: order.Delay}}
+	added := &cohort{round: order.Round}
 	monitor.cohorts = append(monitor.cohorts, added)
 	return added
 }
@@ -119,14 +115,13 @@ func (monitor *Monitor) judgeCohorts(now clock.Instant) {
 	lastRound := monitor.schedule.GetRound(now.Network) + availability.MaxOrderLeadRounds
 	monitor.cohorts = slices.DeleteFunc(monitor.cohorts, func(open *cohort) bool {
 		// A cohort is past lastRound after the clock has stepped back.
-		if isComplete := monitor.judgeLayers(now, open); !isComplete && open.timing.Round <= lastRound {
+		if isComplete := monitor.judgeLayers(now, open); !isComplete && open.round <= lastRound {
 			return false
 		}
 		for _, ended := range open.probes {
 			for _, step := range ended.path {
 				delete(monitor.awaited, step.duty)
 			}
-			clear(ended.path) // or previousInDuty would keep all earlier probes in memory
 		}
 		return true
 	})
@@ -137,8 +132,7 @@ func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete
 	parameters := monitor.Roster.Parameters
 	for ; open.judgedLayerCount < parameters.Fanout.LayerCount(); open.judgedLayerCount++ {
 		lastLayer := min(open.judgedLayerCount+2, parameters.Fanout.LayerCount())
-		round, _ := open.timing.GetRound(lastLayer, parameters.GetDelayLayer())
-		if now.Network < monitor.schedule.GetSlot(round, lastLayer).End.Add(monitor.getTransitTimeout(now.Network)+monitor.heartbeatInterval) {
+		if now.Network < monitor.schedule.GetSlot(open.round, lastLayer).End.Add(monitor.getTransitTimeout(now.Network)+monitor.heartbeatInterval) {
 			return false
 		}
 		for _, judged := range open.probes {

@@ -140,12 +140,7 @@ func (behavior *framer) AdmitPacket(now clock.Local, from roster.Index, packet w
 // sampleHop returns a relay to which parent may send the probe of order.
 func (behavior *framer) sampleHop(order *wire.PathOrder, layer int, parent roster.Index) roster.Index {
 	colluder := behavior.colluder
-	round, delay := order.GetRound(layer, colluder.Node.Roster.Parameters.GetDelayLayer())
-	sampler := behavior.duties.NewSampler(colluder.Random, round, colluder.Node.Self, nil)
-	if delay > 0 {
-		return sampler.SampleDelayedChild(int(delay), parent)
-	}
-	return sampler.SampleChildren(layer, parent)[0]
+	return behavior.duties.NewSampler(colluder.Random, order.Round, colluder.Node.Self, nil).SampleChildren(layer, parent)[0]
 }
 
 func (behavior *framer) RewriteActions(_ clock.Local, actions *node.Actions) {
