@@ -20,7 +20,9 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
+	"treecast/internal/testutil/outboxtest"
 )
 
 // secret is a byte string that would mark its holder as a sender.
@@ -59,8 +61,13 @@ func listEncodings(value []byte) [][]byte {
 // findSecrets returns the names of the secrets of which a node's files hold the first 16 bytes.
 func findSecrets(t *testing.T, node devnet.Node, secrets []secret) []string {
 	t.Helper()
-	found := map[string]bool{}
-	for path, content := range readNodeFiles(t, node) {
+	found, contentByPath := map[string]bool{}, readNodeFiles(t, node)
+	settings, err := config.Load(node.ConfigFile)
+	checkNoError(t, err)
+	decrypted, err := outboxtest.DecryptFile(settings.OperatorKey.NetworkID(), filepath.Join(settings.DataDir, "outbox"))
+	checkNoError(t, err)
+	contentByPath["the decrypted outbox"] = decrypted
+	for path, content := range contentByPath {
 		for _, candidate := range secrets {
 			isExempt := candidate.isPublic && (strings.HasPrefix(path, "data/inbox/") || path == "data/directory.db")
 			if !isExempt && slices.ContainsFunc(listEncodings(candidate.value[:16]), func(encoded []byte) bool { return bytes.Contains(content, encoded) }) {

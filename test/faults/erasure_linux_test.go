@@ -3,8 +3,6 @@ package faults
 import (
 	"bytes"
 	"encoding/hex"
-	"os"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -73,10 +71,7 @@ func acceptUnreported(sender *Node, count int, submission client.Submission) (re
 func isInOutbox(sender *Node, hexadecimal string) bool {
 	secret, err := hex.DecodeString(hexadecimal)
 	sender.Network.CheckNoError(err)
-	return slices.ContainsFunc(sender.FindFiles("outbox*"), func(path string) bool {
-		content, _ := os.ReadFile(path) // A temporary file may be gone.
-		return bytes.Contains(content, secret)
-	})
+	return bytes.Contains(sender.ReadOutboxContent(), secret)
 }
 
 func closeAfterRestarts(count int, submission client.Submission) func(*Network, Group) {

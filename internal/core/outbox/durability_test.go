@@ -17,7 +17,7 @@ func (f *fixture) failWrite() {
 
 // conceal replaces the stored snapshot with what a driver writes if no client has seen an acceptance.
 func (f *fixture) conceal() {
-	f.stored = *f.stored.Conceal(func(message.ID) bool { return false }, f.Random)
+	f.stored = *f.stored.Conceal(func(message.ID) bool { return false })
 }
 
 func TestAcceptanceIsReportedOnlyOnceItIsStored(t *testing.T) {
@@ -134,7 +134,7 @@ func TestBroadcastThatBecomesFinalAfterItsChannelsClosureKeepsNoTag(t *testing.T
 		}
 		f.runUntil(f.round + acceptRound)
 		f.assertState(pending, expected)
-		if records := f.stored.Conceal(func(message.ID) bool { return false }, nil).Records; len(records) > 0 {
+		if records := f.stored.Conceal(func(message.ID) bool { return false }).Records; len(records) > 0 {
 			t.Errorf("the %s broadcast has the records %+v", expected, records)
 		}
 	}
@@ -152,7 +152,7 @@ func TestTagOfAnExhaustedChannelGoesWithItsLastRecordOrItsClosure(t *testing.T) 
 			f.closeChannel("a")
 			f.store()
 		}
-		stored := f.stored.Conceal(func(message.ID) bool { return !isClosure }, f.Random)
+		stored := f.stored.Conceal(func(message.ID) bool { return !isClosure })
 		if len(stored.Records) != 0 || !isClosure && stored.Channels[0].Tag != (message.Tag{}) {
 			t.Errorf("closure %t: %d records remain, or the channel has its tag", isClosure, len(stored.Records))
 		}

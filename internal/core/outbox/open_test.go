@@ -100,24 +100,6 @@ func TestNeighborsCannotMoveTheAcceptanceOfASingleTip(t *testing.T) {
 	knownbug.ExpectFailure(t, "late-acceptance-tests-suspect", violation)
 }
 
-func TestStopJustAfterABurstLeavesAsManySealedReceiptsAsAtAnIdleDesk(t *testing.T) {
-	f, idle := newFixture(t), newFixture(t)
-	for batch := range 3 {
-		var sent []*message.Message
-		for index := range 43 {
-			sent = append(sent, f.submitMany(outbox.Submission{Payload: tip, IdempotencyKey: fmt.Sprint(batch, " ", index)}, 1)...)
-		}
-		f.assertAcceptedOnReturn(sent...)
-	}
-	f.restartConcealed()
-	idle.restartConcealed()
-	var violation error
-	if len(f.stored.Sealed) != len(idle.stored.Sealed) {
-		violation = fmt.Errorf("the outbox has %d; expected %d", len(f.stored.Sealed), len(idle.stored.Sealed))
-	}
-	knownbug.ExpectFailure(t, "seized-desk-shows-recent-tips", violation)
-}
-
 func TestStopBeforeAClientHasSeenTheAcceptanceLeavesNoID(t *testing.T) {
 	f := newFixture(t)
 	accepted := f.submit("")
@@ -125,7 +107,7 @@ func TestStopBeforeAClientHasSeenTheAcceptanceLeavesNoID(t *testing.T) {
 	f.RequestLastWrite()
 	f.store()
 	var violation error
-	if stored := f.stored.Conceal(func(message.ID) bool { return false }, f.Random); len(stored.Records) > 0 && stored.Records[0].Receipt.ID == accepted.ID() {
+	if stored := f.stored.Conceal(func(message.ID) bool { return false }); len(stored.Records) > 0 && stored.Records[0].Receipt.ID == accepted.ID() {
 		violation = errors.New("the outbox has the ID")
 	}
 	knownbug.ExpectFailure(t, "seized-desk-shows-recent-tips", violation)

@@ -244,7 +244,7 @@ func TestRelistingOfAChannelIsNotTakenForAFork(t *testing.T) {
 	accepted := f.submitMany(feed, 3)
 	f.assertAcceptedOnReturn(accepted...)
 	pending := f.submitMany(feed, 1)[0]
-	f.stored = *f.stored.Conceal(func(id message.ID) bool { return id != accepted[0].ID() }, f.Random)
+	f.stored = *f.stored.Conceal(func(id message.ID) bool { return id != accepted[0].ID() })
 	f.signEpoch(chain.Header{})
 	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
 	f.restart()

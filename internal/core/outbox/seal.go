@@ -13,13 +13,8 @@ import (
 	"treecast/internal/format/message"
 )
 
-const (
-	// sealedBlockCount is the multiple to which each process pads its sealed
-	// receipts. With one tree per second, fewer are accepted within their lifetime.
-	sealedBlockCount = 128
-	// maxRestoredSealedCount bounds the padding that a crash loop accumulates.
-	maxRestoredSealedCount = 512 * sealedBlockCount
-)
+// maxRestoredSealedCount bounds the padding that a crash loop accumulates. The driver adds some in each process.
+const maxRestoredSealedCount = 1 << 16
 
 // SealedReceipt is a Receipt encrypted under its idempotency key, with the flags, channel
 // name and payload as associated data. Without that key it looks like random bytes.
@@ -88,9 +83,8 @@ func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, c
 }
 
 // Conceal returns the snapshot to store in place of this one. Of each accepted
-// broadcast for which isReported or IsChannelClosed holds, it keeps only the SealedReceipt. It pads those
-// from random, unless that is nil, so that the result does not show whether there are any.
-func (snapshot Snapshot) Conceal(isReported func(message.ID) bool, random io.Reader) *Snapshot {
+// broadcast for which isReported or IsChannelClosed holds, it keeps only the SealedReceipt.
+func (snapshot Snapshot) Conceal(isReported func(message.ID) bool) *Snapshot {
 	var sealed []SealedReceipt
 	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(record Record) bool {
 		isConcealed := record.Receipt.State == StateAccepted && (record.IsChannelClosed || isReported(record.Receipt.ID))
@@ -100,13 +94,6 @@ func (snapshot Snapshot) Conceal(isReported func(message.ID) bool, random io.Rea
 		return isConcealed
 	})
 	snapshot.eraseUnrecordedTags()
-	for random != nil && (len(sealed) == 0 || len(sealed)%sealedBlockCount != 0) {
-		var padding SealedReceipt
-		for _, field := range [][]byte{padding.Label[:], padding.Nonce[:], padding.Ciphertext[:]} {
-			_, _ = random.Read(field) // crypto/rand.Reader never fails
-		}
-		sealed = append(sealed, padding)
-	}
 	snapshot.Sealed = append(sealed, snapshot.Sealed...)
 	return &snapshot
 }

@@ -1,7 +1,6 @@
 package outbox_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,12 +9,12 @@ import (
 )
 
 func (f *fixture) restartConcealed() {
-	f.stored = *f.stored.Conceal(func(message.ID) bool { return true }, rand.NewChaCha8([32]byte{byte(f.round)}))
+	f.stored = *f.stored.Conceal(func(message.ID) bool { return true })
 	f.restart()
 }
 
 func TestSealedReceiptAnswersOnlyARepeatOfItsSubmission(t *testing.T) {
-	f, idle := newFixture(t), newFixture(t)
+	f := newFixture(t)
 	submission := outbox.Submission{Payload: tip, Channel: "a", IsUnlimited: true, IdempotencyKey: "key"}
 	expected := f.stage(submission)
 	f.store()
@@ -25,13 +24,12 @@ func TestSealedReceiptAnswersOnlyARepeatOfItsSubmission(t *testing.T) {
 	pending := f.submit("")
 	for range 2 {
 		f.restartConcealed()
-		idle.restartConcealed()
 		expected.State = outbox.StateAccepted
 		if actual := f.stage(submission); actual != expected {
 			t.Fatalf("the repeat gave %+v; expected %+v", actual, expected)
 		}
-		if _, exists := f.GetReceipt(expected.ID); exists || len(f.stored.Records) != 1 || len(f.stored.Sealed) != len(idle.stored.Sealed) {
-			t.Fatalf("%d records and %d sealed receipts are stored; expected 1 and %d", len(f.stored.Records), len(f.stored.Sealed), len(idle.stored.Sealed))
+		if _, exists := f.GetReceipt(expected.ID); exists || len(f.stored.Records) != 1 || len(f.stored.Sealed) != 1 {
+			t.Fatalf("%d records and %d sealed receipts are stored; expected 1 of each", len(f.stored.Records), len(f.stored.Sealed))
 		}
 	}
 	f.assertState(pending, outbox.StatePending)

@@ -14,8 +14,9 @@ const WriteInterval = time.Second
 
 // writer tracks the one snapshot write that may be outstanding.
 type writer struct {
-	isDue       bool
-	outstanding write
+	// isDue implies a write. isRequested becomes its Snapshot.IsRequested.
+	isDue, isRequested bool
+	outstanding        write
 	// intervalIndex counts the WriteIntervals up to the last Tick.
 	intervalIndex int64
 	// stored is what a failed write returns the channels to.
@@ -37,7 +38,7 @@ type write struct {
 }
 
 // RequestWrite makes a write due before the next scheduled one. Only a client's request may cause that.
-func (outbox *Outbox) RequestWrite() { outbox.writer.isDue = true }
+func (outbox *Outbox) RequestWrite() { outbox.writer.isDue, outbox.writer.isRequested = true, true }
 
 // RequestLastWrite precedes a stop. It leaves out the acceptances that are not stored yet, because the floor may pass them before the next start.
 func (outbox *Outbox) RequestLastWrite() {
@@ -61,7 +62,7 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 	snapshot := &Snapshot{
 		Channels: outbox.listDurableChannels(), Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed, ExhaustedNames: outbox.exhaustedNames,
 		Outages: outbox.selectDurableOutages(outbox.uptime.outages), ShortOutages: outbox.selectDurableOutages(outbox.uptime.shortOutages),
-		HoldInterval: outbox.holdInterval,
+		HoldInterval: outbox.holdInterval, IsRequested: w.isRequested,
 	}
 	if !outbox.isIdle() { // Otherwise these would show when the last broadcast was accepted.
 		snapshot.CurrentUntil, snapshot.Epoch, snapshot.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, outbox.scanner.channelsScannedEnd
@@ -74,7 +75,7 @@ func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
 			w.outstanding.final = append(w.outstanding.final, included)
 		}
 	}
-	w.isDue = false
+	w.isDue, w.isRequested = false, false
 	return snapshot
 }
 

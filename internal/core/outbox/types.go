@@ -169,6 +169,8 @@ type Snapshot struct {
 	HoldInterval HoldInterval
 	// ExhaustedNames are those of exhausted channels for which Channels has no room.
 	ExhaustedNames []NameDigest
+	// IsRequested: a client or a stop has caused this write, so its size and duration may depend on its content. It is not stored.
+	IsRequested bool
 	// IsRestored is set by the driver if a later snapshot may have been stored.
 	IsRestored bool
 	// IsFromCleanStop is set by the driver if no client has seen the accepted Records.

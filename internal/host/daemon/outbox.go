@@ -2,10 +2,8 @@ package daemon
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -38,8 +36,6 @@ type outboxWriter struct {
 	isOutcomeUnknown bool
 	// isOutdated: the core has a later state than stored, in which a broadcast may have left.
 	isOutdated bool
-	// sealedCount is the number of sealed receipts, padding included, that this process has last stored.
-	sealedCount int
 	// rewriteRequests carries the channels that await the result of a further write.
 	rewriteRequests chan chan<- error
 
@@ -158,30 +154,23 @@ func (writer *outboxWriter) finish() error {
 }
 
 // beginWrite conceals the receipts that were reported concealDelay ago, or at all if isLast.
-func (writer *outboxWriter) beginWrite(snapshot *outbox.Snapshot, isLast bool, padding io.Reader) *outbox.Snapshot {
+func (writer *outboxWriter) beginWrite(snapshot *outbox.Snapshot, isLast bool) *outbox.Snapshot {
 	writer.mutex.Lock()
 	writer.writtenAt, writer.isWriting = time.Now(), true
 	concealed := snapshot.Conceal(func(id message.ID) bool {
 		reportedAt, exists := writer.reportedAt[id]
 		return exists && (isLast || writer.writtenAt.Sub(reportedAt) >= concealDelay)
-	}, padding)
+	})
 	writer.mutex.Unlock()
-	concealed.IsFromCleanStop = isLast && !writer.isOutdated
+	concealed.IsFromCleanStop, concealed.IsRequested = isLast && !writer.isOutdated, isLast || snapshot.IsRequested
 	return concealed
 }
 
-// writeSnapshot omits the padding if a full disk has no room for a further block of it.
 func (writer *outboxWriter) writeSnapshot(snapshot *outbox.Snapshot, isLast bool) error {
-	concealed := writer.beginWrite(snapshot, isLast, rand.Reader)
-	err := writer.writeOutbox(concealed)
-	if err != nil && len(concealed.Sealed) > writer.sealedCount && !errors.Is(err, diskio.ErrOutcomeUnknown) {
-		concealed = writer.beginWrite(snapshot, isLast, nil)
-		err = writer.writeOutbox(concealed)
-	}
+	err := writer.writeOutbox(writer.beginWrite(snapshot, isLast))
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.err, writer.isWriting = err, false; err == nil {
-		writer.sealedCount = len(concealed.Sealed)
 		writer.forgetReports(snapshot)
 	}
 	return err

@@ -52,9 +52,9 @@ func TestWriterConcealsReportedReceiptsWithoutAWriteOfItsOwn(t *testing.T) {
 			t.Error(err)
 		}
 		expected := []string{
-			"0s: 0 records, 128 sealed", "10s: 2 records, 128 sealed",
-			"30s: 3 records, 128 sealed", // refused, so no rewrite may store it
-			"40s: 1 records, 128 sealed", "2m10s: 0 records, 128 sealed",
+			"0s: 0 records, 0 sealed", "10s: 2 records, 0 sealed",
+			"30s: 3 records, 0 sealed", // refused, so no rewrite may store it
+			"40s: 1 records, 1 sealed", "2m10s: 0 records, 1 sealed",
 		}
 		if !slices.Equal(writes, expected) {
 			t.Errorf("the writes are %q; expected %q", writes, expected)
@@ -142,39 +142,6 @@ func TestFailedErasureIsReported(t *testing.T) {
 	writer := newOutboxWriter(nil, outbox.Snapshot{}, func(*outbox.Snapshot) error { return writeErr })
 	if err := writer.finish(); !errors.Is(err, writeErr) || !errors.Is(writer.getError(), writeErr) {
 		t.Errorf("finish returned %v, and getError %v", err, writer.getError())
-	}
-}
-
-func TestErasureOmitsPaddingThatHasNoRoom(t *testing.T) {
-	var written *outbox.Snapshot
-	writer := newOutboxWriter(nil, newAcceptedSnapshot(1), func(snapshot *outbox.Snapshot) error {
-		if len(snapshot.Sealed) > 0 {
-			return errors.New("disk full")
-		}
-		written = snapshot
-		return nil
-	})
-	if err := writer.finish(); err != nil || len(written.Records) != 0 {
-		t.Errorf("the last write returned %v, or keeps the record", err)
-	}
-}
-
-func TestErasureOmitsAFurtherBlockOfPaddingThatHasNoRoom(t *testing.T) {
-	var snapshot, written outbox.Snapshot
-	writer := newOutboxWriter(nil, snapshot, func(concealed *outbox.Snapshot) error {
-		if len(concealed.Sealed) > 129 {
-			return errors.New("disk full")
-		}
-		written = *concealed
-		return nil
-	})
-	for index := range byte(129) {
-		receipt := outbox.Receipt{ID: message.ID{index}, State: outbox.StateAccepted}
-		snapshot.Records = append(snapshot.Records, outbox.Record{Receipt: receipt, Sealed: outbox.SealedReceipt{Label: [16]byte{1, index}}})
-		writer.recordReport(receipt)
-		if err := writer.writeSnapshot(&snapshot, true); err != nil || len(written.Records) != 0 || len(written.Sealed) < 128 {
-			t.Fatalf("erasure %d returned %v, and stored %d records and %d receipts", index+1, err, len(written.Records), len(written.Sealed))
-		}
 	}
 }
 

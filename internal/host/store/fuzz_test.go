@@ -45,18 +45,6 @@ func FuzzDecodeManifest(f *testing.F) {
 	})
 }
 
-func FuzzDecodeOutbox(f *testing.F) {
-	snapshot := newSnapshot(1)
-	f.Add(getDocumentBody(f, outboxFormat, encodeOutbox(testNetwork, &snapshot, outboxNonces{})))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		if decoded, nonces, err := decodeOutbox(testNetwork, diskformat.EncodeDocument(outboxFormat, testNetwork, body)); err == nil {
-			again, _, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &decoded, nonces))
-			requireNoError(t, err)
-			requireEqual(t, "the snapshots are equal", reflect.DeepEqual(again, decoded), true)
-		}
-	})
-}
-
 func FuzzDecodeRecord(f *testing.F) {
 	for _, entry := range []logEntry{{message: newMessage(1, 1, 10)}, {gap: &inbox.Gap{Until: 1}}} {
 		data := record{entry, 2, 1}.appendTo(nil, 7)

@@ -103,9 +103,9 @@ func (list *listFile[Item]) removeItem(isSelected func(Item) bool) (existed bool
 
 func (list *listFile[Item]) writeItems(items []Item) error {
 	if len(items) > 0 {
-		return replaceWithReserve(list.files, list.path, list.encodeItems(items), len(items) > len(list.items))
+		return diskio.ReplaceWithReserve(list.files, list.path, list.encodeItems(items), len(items) > len(list.items))
 	}
-	for _, suffix := range []string{"", outboxReserveSuffix} {
+	for _, suffix := range []string{"", diskio.ReserveSuffix} {
 		if err := diskio.RemoveIfExists(list.files, list.path+suffix); err != nil {
 			return err
 		}
@@ -119,8 +119,7 @@ func (store *Store) openLists(options Options) error {
 	store.amendments = newAmendmentFile(store.directory, options)
 	var err error
 	for _, path := range []string{store.pins.path, store.amendments.path, store.watches.path} {
-		recoverReserve(options.files, path)
-		err = errors.Join(err, diskio.RemoveIfExists(options.files, path+diskio.TemporarySuffix), diskio.RemoveIfExists(options.files, path+outboxReplacedSuffix))
+		err = errors.Join(err, diskio.RemovePartialCopies(options.files, path))
 	}
 	return err
 }

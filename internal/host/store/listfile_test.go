@@ -86,7 +86,7 @@ func TestPinsAndWatchesAreRemovedOnAFullDisk(t *testing.T) {
 	for serial := range 3 {
 		requireNoError(t, errors.Join(store.AddPin(newPin(serial)), store.PutWatch(Watch{Name: fmt.Sprint("story ", serial)})))
 	}
-	store.pins.files, store.watches.files = alwaysFullFileSystem{}, alwaysFullFileSystem{}
+	store.pins.files, store.watches.files = disktest.FullFileSystem{}, disktest.FullFileSystem{}
 	for serial := range 3 {
 		name := fmt.Sprint("story ", serial)
 		_, pinErr := store.RemovePin(newPin(serial).Message.ID())

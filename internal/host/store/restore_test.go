@@ -32,6 +32,8 @@ func TestRestoredCopySurvivesPowerLoss(t *testing.T) {
 		messages := appendMessages(store.Log(), 150, 10)
 		advanceTime(time.Second)
 		messages = append(messages, appendMessages(store.Log(), 50, 10)...)
+		_, err := store.ReadOutbox()
+		requireNoError(t, err)
 		requireNoError(t, store.WriteOutbox(&outbox.Snapshot{Channels: []outbox.Channel{{Name: "desk"}}}))
 		requireNoError(t, store.Close())
 

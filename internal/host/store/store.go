@@ -21,6 +21,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskio"
+	"treecast/internal/host/outboxfile"
 )
 
 // Errors that the errors of this package wrap.
@@ -114,7 +115,9 @@ type Store struct {
 	// mutex serializes Close and the outbox's I/O.
 	mutex    sync.Mutex
 	isClosed bool
-	outbox   outboxState
+	// outbox is nil before ReadOutbox.
+	outbox           *outboxfile.File
+	outboxGeneration uint64
 }
 
 // Open creates or recovers the state in directory and locks it until Close.
@@ -144,8 +147,7 @@ func (store *Store) open(options Options) (err error) {
 		return err
 	}
 	// A killed process may have left a partial outbox, or a rename that is not synced.
-	recoverReserve(files, filepath.Join(store.directory, outboxName))
-	if err := diskio.RemoveIfExists(files, filepath.Join(store.directory, outboxName+diskio.TemporarySuffix)); err != nil {
+	if err := diskio.RemovePartialCopies(files, filepath.Join(store.directory, outboxName)); err != nil {
 		return err
 	}
 	if err := store.openLists(options); err != nil {
@@ -210,7 +212,9 @@ func (store *Store) Close() error {
 	if store.isClosed {
 		return nil
 	}
-	store.isClosed = true
+	if store.isClosed = true; store.outbox != nil {
+		store.outbox.Close()
+	}
 	store.frames.Reset()
 	return errors.Join(store.log.close(), store.database.close(), store.lock.Close())
 }

@@ -11,7 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
+	"treecast/internal/testutil/outboxtest"
 )
 
 // ListFiles returns the paths that match pattern within the data directory.
@@ -168,4 +170,17 @@ func (node *Node) countThreads(pattern string) (count int) {
 		}
 	}
 	return count
+}
+
+// ReadOutboxContent returns what the holder of the node's disk can read: the bytes of the outbox's files, and what their keys decrypt.
+func (node *Node) ReadOutboxContent() (content []byte) {
+	for _, path := range node.FindFiles("outbox*") {
+		data, _ := os.ReadFile(path) // A temporary file may be gone.
+		content = append(content, data...)
+	}
+	members, err := store.MapRoster(node.Config.RosterFile, node.Config.OperatorKey)
+	node.Network.CheckNoError(err)
+	decrypted, err := outboxtest.DecryptFile(members.NetworkID(), node.FindFiles("outbox")[0])
+	node.Network.CheckNoError(err)
+	return append(content, decrypted...)
 }

@@ -1,4 +1,4 @@
-package store
+package outboxfile
 
 import (
 	"cmp"
@@ -25,15 +25,15 @@ import (
 //  3. The rest of it is written, and the file is truncated.
 
 const (
-	// outboxMarkerSuffix names an empty file, which needs no block.
-	outboxMarkerSuffix = ".overwriting"
+	// markerSuffix names an empty file, which needs no block.
+	markerSuffix = ".overwriting"
 	// maxInPlaceGrowth is a block. A full disk has at most the unused part of the file's last one.
 	maxInPlaceGrowth = 4 << 10
 )
 
-// overwriteOutbox is WriteOutbox without a second file. After a crash within it, the outbox counts as restored.
-func overwriteOutbox(files diskio.FileSystem, path string, network keys.NetworkID, snapshot outbox.Snapshot, nonces outboxNonces) error {
-	stored, _, err := readOutboxFile(files, path)
+// overwriteOutbox is writeVersion8 without a second file. After a crash within it, the outbox counts as restored.
+func overwriteOutbox(files diskio.FileSystem, path string, network keys.NetworkID, snapshot outbox.Snapshot, nonces noncePair) error {
+	stored, _, err := readEarlierFile(files, path)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func overwriteOutbox(files diskio.FileSystem, path string, network keys.NetworkI
 	if size > len(stored)+maxInPlaceGrowth {
 		return fmt.Errorf("an overwrite needs %d bytes, and the file has %d", size, len(stored))
 	}
-	if err := createEmptyFile(files, path+outboxMarkerSuffix); err != nil {
+	if err := createEmptyFile(files, path+markerSuffix); err != nil {
 		return err
 	}
 	if err := diskio.WriteAndSync(opened, make([]byte, size-len(stored)), int64(len(stored))); err != nil {
@@ -95,18 +95,18 @@ func createEmptyFile(files diskio.FileSystem, path string) error {
 }
 
 // encodeWithPadding adds random sealed receipts up to size, so that the file keeps its blocks for the next overwrite.
-func encodeWithPadding(network keys.NetworkID, snapshot outbox.Snapshot, nonces outboxNonces, size int) []byte {
-	spareSize := max(0, size-len(encodeOutbox(network, &snapshot, nonces)))
+func encodeWithPadding(network keys.NetworkID, snapshot outbox.Snapshot, nonces noncePair, size int) []byte {
+	spareSize := max(0, size-len(encodeSnapshot(network, &snapshot, nonces)))
 	padding := make([]outbox.SealedReceipt, spareSize/binary.Size(storedSealedReceipt{}))
 	_ = binary.Read(rand.Reader, byteOrder, padding) // rand.Reader never fails.
 	snapshot.Sealed = slices.Concat(snapshot.Sealed, padding)
-	return encodeOutbox(network, &snapshot, nonces)
+	return encodeSnapshot(network, &snapshot, nonces)
 }
 
 // encodeRescueDocument returns an outbox with the channels and messages of snapshot, followed by its size.
 func encodeRescueDocument(network keys.NetworkID, snapshot outbox.Snapshot) []byte {
 	records := slices.DeleteFunc(slices.Clone(snapshot.Records), func(record outbox.Record) bool { return record.Message == nil })
-	document := encodeOutbox(network, &outbox.Snapshot{Channels: snapshot.Channels, Records: records}, outboxNonces{})
+	document := encodeSnapshot(network, &outbox.Snapshot{Channels: snapshot.Channels, Records: records}, noncePair{})
 	return byteOrder.AppendUint32(document, uint32(len(document)))
 }
 
@@ -117,7 +117,7 @@ func findRescueDocument(network keys.NetworkID, data []byte) []byte {
 		return nil
 	}
 	document := data[end-int(byteOrder.Uint32(data[end:])) : end]
-	if _, err := diskformat.DecodeDocument(outboxFormat, network, document); err != nil {
+	if _, err := diskformat.DecodeDocument(snapshotFormat, network, document); err != nil {
 		return nil
 	}
 	return document

@@ -1,4 +1,4 @@
-package store
+package outboxfile
 
 import (
 	"bytes"
@@ -66,7 +66,7 @@ func listHeadEntries(network keys.NetworkID, data []byte) (entries []headEntry, 
 			*input = afterMessage
 			decodeRecordFields(input, version, &outbox.Record{})
 		} else {
-			entry.record = new(decodeOutboxRecord(network, input, version))
+			entry.record = new(decodeRecord(network, input, version))
 		}
 	})
 	if input.Err != nil {
@@ -89,7 +89,7 @@ func (entry headEntry) hasRecord(record outbox.Record) bool {
 // eraseWithTombstones erases the entries that snapshot lacks, and stores no other change. The
 // rest is thus an earlier state, so the outbox counts as restored until it is written as a whole.
 func eraseWithTombstones(files diskio.FileSystem, path string, network keys.NetworkID, snapshot *outbox.Snapshot) error {
-	stored, document, err := readOutboxFile(files, path)
+	stored, document, err := readEarlierFile(files, path)
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func eraseWithTombstones(files diskio.FileSystem, path string, network keys.Netw
 		clear(zeroed[entry.countOffset+diskformat.ListCountSize : entry.end])
 		marked[entry.tombstoneOffset], zeroed[entry.tombstoneOffset], zeroed[entry.tailOffset] = tombstone, tombstone, stored[entry.tailOffset]
 	}
-	if _, err := diskformat.DecodeDocument(outboxFormat, network, document); err == nil && bytes.Equal(zeroed, stored) {
+	if _, err := diskformat.DecodeDocument(snapshotFormat, network, document); err == nil && bytes.Equal(zeroed, stored) {
 		return errors.New("the change erases no entry")
 	}
 	clear(zeroed[headSize:])
@@ -117,7 +117,7 @@ func eraseWithTombstones(files diskio.FileSystem, path string, network keys.Netw
 		return err
 	}
 	defer diskio.CloseQuietly(opened)
-	if err := createEmptyFile(files, path+outboxMarkerSuffix); err != nil {
+	if err := createEmptyFile(files, path+markerSuffix); err != nil {
 		return err
 	}
 	for _, content := range [][]byte{marked, zeroed} {

@@ -1,4 +1,4 @@
-package store
+package outboxfile
 
 import (
 	"bytes"
@@ -31,9 +31,7 @@ func newUpgradedDisk(t *testing.T, pendingCount int) (*disktest.FileSystem, outb
 	snapshot.Records = append(snapshot.Records[:1], slices.Repeat(snapshot.Records[1:], pendingCount)...)
 	snapshot.Records = append(snapshot.Records, outbox.Record{Receipt: outbox.Receipt{ID: secret.ID(), State: outbox.StatePending}, Message: secret})
 	files := disktest.NewFileSystem()
-	store, _ := openOutbox(t, files)
-	requireNoError(t, store.Close())
-	requireNoError(t, diskio.ReplaceFile(files, testOutboxFile, encodeOutbox(testNetwork, &snapshot, outboxNonces{}), diskio.FileMode))
+	requireNoError(t, diskio.ReplaceFile(files, testPath, encodeSnapshot(testNetwork, &snapshot, noncePair{}), diskio.FileMode))
 	return files, outbox.Snapshot{Channels: snapshot.Channels[1:], Records: snapshot.Records[1 : 1+pendingCount]}
 }
 
@@ -52,33 +50,32 @@ func fillDisk(files *disktest.FileSystem, successCount int) {
 
 func TestErasureAfterAnUpgradeWithManyPendingTips(t *testing.T) {
 	files, erased := newUpgradedDisk(t, 6)
-	store, _ := openOutbox(t, files)
+	file, _ := openOutbox(t, files)
 	for ; len(erased.Records) > 0; erased.Records = erased.Records[1:] {
 		fillDisk(files, 1000)
-		requireNoError(t, store.WriteOutbox(&erased))
-		killStore(t, store, files)
+		requireNoError(t, file.Write(&erased))
+		files.SetFault(nil)
 		files.LosePower(0)
 		var stored outbox.Snapshot
-		store, stored = openOutbox(t, files)
-		if strings.Contains(string(files.Durable[testOutboxFile].Durable), "secret") || len(stored.Records) < len(erased.Records) || len(stored.Channels) != 1 {
+		file, stored = openOutbox(t, files)
+		if strings.Contains(string(files.Durable[testPath].Durable), "secret") || len(stored.Records) < len(erased.Records) || len(stored.Channels) != 1 {
 			t.Fatalf("the outbox has an erased value, or only %d of %d pending tips", len(stored.Records), len(erased.Records))
 		}
 	}
-	requireNoError(t, store.Close())
 }
 
 func TestErasureAfterAnUpgradeNeedsNoFreeSpace(t *testing.T) {
 	files, erased := newUpgradedDisk(t, 1)
-	originalSize := len(files.Cached[testOutboxFile].Cached)
+	originalSize := len(files.Cached[testPath].Cached)
 	for range 3 {
-		store, stored := openOutbox(t, files)
+		file, stored := openOutbox(t, files)
 		requireEqual(t, "IsRestored", stored.IsRestored, false)
 		fillDisk(files, 1000)
-		requireNoError(t, store.WriteOutbox(&erased))
-		killStore(t, store, files)
+		requireNoError(t, file.Write(&erased))
+		files.SetFault(nil)
 		files.LosePower(0)
 		for path, node := range files.Durable {
-			if strings.Contains(string(node.Durable), "secret") || path == testOutboxFile && len(node.Durable) > originalSize {
+			if strings.Contains(string(node.Durable), "secret") || path == testPath && len(node.Durable) > originalSize {
 				t.Fatalf("%s has grown, or still has the erased name or ID", path)
 			}
 		}
@@ -96,14 +93,14 @@ func checkPowerFailuresLoseNoPendingTip(t *testing.T, pendingCount int) {
 	recoveryCount := 0
 	for seed := range maxOperationCount * 10 {
 		files := original.Clone()
-		store, _ := openOutbox(t, files)
+		file, _ := openOutbox(t, files)
 		for round := range 3 {
 			fillDisk(files, seed%maxOperationCount+round*(seed/maxOperationCount-5))
-			_ = store.WriteOutbox(&erased)
-			killStore(t, store, files)
+			_ = file.Write(&erased)
+			files.SetFault(nil)
 			files.LosePower(uint64(seed + round))
 			var stored outbox.Snapshot
-			if store, stored = openOutbox(t, files); stored.IsRestored {
+			if file, stored = openOutbox(t, files); stored.IsRestored {
 				recoveryCount++
 			}
 			if len(stored.Records) < pendingCount || !slices.ContainsFunc(stored.Records, func(record outbox.Record) bool {
@@ -112,7 +109,6 @@ func checkPowerFailuresLoseNoPendingTip(t *testing.T, pendingCount int) {
 				t.Fatalf("seed %d, round %d: the pending tip is lost or altered", seed, round)
 			}
 		}
-		requireNoError(t, store.Close())
 	}
 	if recoveryCount == 0 {
 		t.Error("no power failure has interrupted an overwrite")
@@ -120,7 +116,7 @@ func checkPowerFailuresLoseNoPendingTip(t *testing.T, pendingCount int) {
 }
 
 func FuzzRecoverOutbox(f *testing.F) {
-	f.Add(encodeRescueDocument(testNetwork, newSnapshot(2)))
+	f.Add(encodeRescueDocument(testNetwork, newSnapshot(2, 1)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if snapshot, err := recoverOutbox(testNetwork, data); err == nil && !snapshot.IsRestored {
 			t.Error("a recovered outbox is not marked as restored")

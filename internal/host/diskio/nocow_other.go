@@ -1,6 +1,6 @@
 //go:build !linux
 
-package store
+package diskio
 
 // disableCopyOnWrite does nothing, because this system has no such flag.
 func disableCopyOnWrite(string) {}

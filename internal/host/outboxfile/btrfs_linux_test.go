@@ -1,4 +1,4 @@
-package store
+package outboxfile
 
 import (
 	"bytes"
@@ -29,14 +29,11 @@ func mountBtrfs(t *testing.T) string {
 
 func TestErasureSucceedsOnAFullBtrfs(t *testing.T) {
 	root, marker := mountBtrfs(t), []byte("an accepted tip")
-	path := filepath.Join(root, "data", outboxName)
-	store := openStore(t, filepath.Dir(path), Options{})
-	defer func() { _ = store.Close() }() // The log cannot write either.
-	// An earlier release has left a reserve that is copied on write.
-	requireNoError(t, os.WriteFile(path+outboxReserveSuffix, make([]byte, outboxReserveMargin), diskio.FileMode))
+	path := filepath.Join(root, "outbox")
+	file, _ := openPath(t, diskio.OS{}, path, filepath.Join(root, "nonce"))
 	snapshot := outbox.Snapshot{Records: []outbox.Record{{Receipt: outbox.Receipt{State: outbox.StateAccepted}}}, Sealed: make([]outbox.SealedReceipt, 128)}
 	copy(snapshot.Records[0].Receipt.ID[:], marker)
-	requireNoError(t, store.WriteOutbox(&snapshot))
+	requireNoError(t, file.Write(&snapshot))
 	filler, err := os.Create(filepath.Join(root, "filler"))
 	requireNoError(t, err)
 	defer diskio.CloseQuietly(filler)
@@ -47,10 +44,10 @@ func TestErasureSucceedsOnAFullBtrfs(t *testing.T) {
 			}
 			_ = filler.Sync() // It frees the blocks that the write has only reserved.
 		}
-		if index == 3 {
+		if snapshot.IsRequested = index%2 == 0; index == 3 {
 			snapshot.Records = nil
 		}
-		requireNoError(t, store.WriteOutbox(&snapshot))
+		requireNoError(t, file.Write(&snapshot))
 	}
 	if data, err := os.ReadFile(path); err != nil || bytes.Contains(data, marker) {
 		t.Errorf("the outbox still has the record, or cannot be read: %v", err)

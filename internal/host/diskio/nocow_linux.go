@@ -1,9 +1,7 @@
-package store
+package diskio
 
 import (
 	"os"
-
-	"treecast/internal/host/diskio"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,7 +20,7 @@ func disableCopyOnWrite(path string) {
 	if err != nil {
 		return
 	}
-	defer diskio.CloseQuietly(opened)
+	defer CloseQuietly(opened)
 	descriptor := int(opened.Fd())
 	if flags, err := unix.IoctlGetUint32(descriptor, unix.FS_IOC_GETFLAGS); err == nil && flags&noCopyOnWriteFlag == 0 && opened.Truncate(0) == nil {
 		_ = unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))

@@ -1,4 +1,4 @@
-package store
+package outboxfile
 
 import (
 	"bytes"
@@ -46,7 +46,7 @@ func requireOutboxFile(t *testing.T, path string, expected outbox.Snapshot) []by
 	t.Helper()
 	data, err := os.ReadFile(path)
 	requireNoError(t, err)
-	actual, _, err := decodeOutbox(testNetwork, data)
+	actual, _, err := decodeSnapshot(testNetwork, data)
 	requireNoError(t, err)
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("%s holds %+v; expected %+v", path, actual, expected)
@@ -127,13 +127,13 @@ func TestOutboxOfVersion8HasFixedBytes(t *testing.T) {
 	snapshot := newVersion7Snapshot(t)
 	snapshot.Records[0].Search.Start, snapshot.Records[0].AwaitsWrite = 33, true
 	expected := requireOutboxFile(t, "testdata/outbox-version-8", snapshot)
-	requireEqual(t, "the encoding is equal", bytes.Equal(encodeOutbox(testNetwork, &snapshot, outboxNonces{18, 19}), expected), true)
+	requireEqual(t, "the encoding is equal", bytes.Equal(encodeSnapshot(testNetwork, &snapshot, noncePair{18, 19}), expected), true)
 }
 
 func TestOutboxKeepsTheReplyReserve(t *testing.T) {
 	snapshot := newVersion5Snapshot(t)
 	snapshot.Channels[0].HasReplyReserve = true
-	decoded, _, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &snapshot, outboxNonces{}))
+	decoded, _, err := decodeSnapshot(testNetwork, encodeSnapshot(testNetwork, &snapshot, noncePair{}))
 	requireNoError(t, err)
 	requireEqual(t, "the channel", decoded.Channels[0], snapshot.Channels[0])
 }
@@ -151,7 +151,7 @@ func TestOutboxKeepsEachPendingFlag(t *testing.T) {
 		snapshot := newVersion5Snapshot(t)
 		isSet := listPendingFlags(&snapshot.Records[0])[bit]
 		*isSet = !*isSet
-		decoded, _, err := decodeOutbox(testNetwork, encodeOutbox(testNetwork, &snapshot, outboxNonces{}))
+		decoded, _, err := decodeSnapshot(testNetwork, encodeSnapshot(testNetwork, &snapshot, noncePair{}))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -160,18 +160,11 @@ func TestOutboxKeepsEachPendingFlag(t *testing.T) {
 	}
 }
 
-func TestOutboxOfALaterVersionIsRefused(t *testing.T) {
-	data := encodeOutbox(testNetwork, &outbox.Snapshot{}, outboxNonces{})
-	data[diskformat.HeaderSize-1]++
-	_, _, err := decodeOutbox(testNetwork, data)
-	requireError(t, err, diskformat.ErrUnknownVersion)
-}
-
 // The reserve for an erasure has little room for growth, so an upgrade must add nothing per final record.
 func TestFinalRecordIsNoLargerThanInVersion2(t *testing.T) {
 	record := outbox.Record{Receipt: outbox.Receipt{State: outbox.StateAccepted}, IsPublic: true, IsUnlimited: true}
 	version2Size := binary.Size(storedRecord{}) + diskformat.ListCountSize + binary.Size(record.SubmittedAt)
-	if size := len(appendOutboxRecord(nil, record)); size > version2Size {
+	if size := len(appendRecord(nil, record)); size > version2Size {
 		t.Errorf("the record has %d bytes; expected at most %d", size, version2Size)
 	}
 }
@@ -182,6 +175,19 @@ func TestChangesOfAPendingRecordKeepItsSize(t *testing.T) {
 		changed := stored
 		changed.IsChannelClosed, changed.IsWithheld, changed.ArrivalCount = true, true, 0.1
 		changed.Renewal.IsUnsent = key != message.ChannelKey{}
-		requireEqual(t, "record size", len(appendOutboxRecord(nil, changed)), len(appendOutboxRecord(nil, stored)))
+		requireEqual(t, "record size", len(appendRecord(nil, changed)), len(appendRecord(nil, stored)))
 	}
+}
+
+func FuzzDecodeSnapshot(f *testing.F) {
+	body, err := diskformat.DecodeDocument(snapshotFormat, testNetwork, readTestFile(f, "outbox-version-8"))
+	requireNoError(f, err)
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if decoded, nonces, err := decodeSnapshot(testNetwork, diskformat.EncodeDocument(snapshotFormat, testNetwork, body)); err == nil {
+			again, _, err := decodeSnapshot(testNetwork, encodeSnapshot(testNetwork, &decoded, nonces))
+			requireNoError(t, err)
+			requireEqual(t, "the snapshots are equal", reflect.DeepEqual(again, decoded), true)
+		}
+	})
 }
