@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/core/availability"
+	"treecast/internal/core/probe"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
@@ -15,19 +16,19 @@ import (
 const (
 	// The network is quiet once it has stayed below availability.BusyRate for quietDelay.
 	quietDelay = time.Minute
-	// Each strideDelay of the hosts' scheduling delay adds 1 to the stride. A longer stride lowers that
-	// delay, so it falls only by 1, once the delay has been lower for strideHoldDuration.
-	strideDelay        = 150 * time.Millisecond
-	strideHoldDuration = 6 * time.Second
+	// The stride rises by 1 while the hosts are saturated, at most once in strideRiseInterval, in which the last step
+	// takes effect. It falls by 1 after each strideFallInterval without a saturation.
+	strideRiseInterval = 8 * time.Second
+	strideFallInterval = 10 * time.Second
 )
 
 // pace is the state from which the stride follows.
 type pace struct {
 	// busyAt is the last time at which the broadcast rate was high or unknown.
 	busyAt clock.Local
-	// overloadStride was last needed or lowered at overloadAt.
-	overloadStride int
-	overloadAt     clock.Local
+	// overloadStride was last raised at raisedAt, and last needed or lowered at heldAt.
+	overloadStride   int
+	raisedAt, heldAt clock.Local
 }
 
 // findSharedDelay returns the longest delay that more relays report than the fault bound allows to be faulty.
@@ -60,11 +61,13 @@ func (monitor *Monitor) computeSlotExtension(now clock.Instant) time.Duration {
 // updateStride returns the stride of the next bitmap. An alert suspends the quiet stride, at which probes would take that much longer.
 func (monitor *Monitor) updateStride(now clock.Local) int {
 	state, parameters := &monitor.pace, monitor.Roster.Parameters
-	delay := monitor.findSharedDelay(now, func(delays wire.Delays) time.Duration { return delays.Scheduling.Duration() }, 0)
-	if needed := min(1+int(delay/strideDelay), availability.MaxOverloadStride); needed >= state.overloadStride {
-		state.overloadStride, state.overloadAt = needed, now
-	} else if now.Sub(state.overloadAt) >= strideHoldDuration {
-		state.overloadStride, state.overloadAt = state.overloadStride-1, now
+	queueing := monitor.findSharedDelay(now, func(delays wire.Delays) time.Duration { return delays.Queueing.Duration() }, 0)
+	if queueing >= probe.SaturatedQueueingDelay {
+		if state.heldAt = now; now.Sub(state.raisedAt) >= strideRiseInterval {
+			state.overloadStride, state.raisedAt = min(state.overloadStride+1, availability.MaxOverloadStride), now
+		}
+	} else if now.Sub(state.heldAt) >= strideFallInterval {
+		state.overloadStride, state.heldAt = max(state.overloadStride-1, 1), now
 	}
 	switch {
 	case monitor.isQuiet(now) && !monitor.isAlert():

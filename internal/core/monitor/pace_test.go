@@ -16,7 +16,7 @@ func (f *fixture) reportDelays(slowCount roster.Index, extension time.Duration) 
 	for member := range roster.Index(memberCount) {
 		delays := wire.Delays{Transit: 1}
 		if member < slowCount {
-			delays = wire.Delays{Transit: wire.NewDelay(roster.ToDuration(f.Roster.Parameters.GuardMs)), Scheduling: wire.NewDelay(extension)}
+			delays = wire.Delays{Transit: wire.NewDelay(roster.ToDuration(f.Roster.Parameters.GuardMs)), Scheduling: wire.NewDelay(extension), Queueing: wire.NewDelay(extension)}
 		}
 		f.monitor.HandleHeartbeat(f.getTime(), member, &wire.Heartbeat{Delays: delays})
 	}
@@ -63,13 +63,15 @@ func TestStrideRisesWithTheOverloadAndFallsInSteps(t *testing.T) {
 	}
 	f.reportDelays(memberCount, time.Second)
 	var strides []int
-	for range 20 {
+	for second := range 45 {
+		if second == 20 {
+			f.reportDelays(0, 0)
+		}
 		f.run(1)
 		strides = append(strides, f.getBitmap().Stride())
-		f.reportDelays(0, 0)
 	}
-	if expected := []int{availability.MaxOverloadStride, 2, 1}; !slices.Equal(slices.Compact(slices.Clone(strides)), expected) || strides[4] != expected[0] {
-		t.Errorf("the strides by second are %v; expected %v, with the first for at least 5 s", strides, expected)
+	if expected := []int{2, availability.MaxOverloadStride, 2, 1}; !slices.Equal(slices.Compact(slices.Clone(strides)), expected) || strides[6] != 2 || strides[27] != expected[1] {
+		t.Errorf("the strides by second are %v; expected %v, each for at least 7 s", strides, expected)
 	}
 }
 

@@ -44,12 +44,10 @@ type hop struct {
 // getClass numbers the kinds of cell that a relay can tell apart, which are its layers.
 func (step *hop) getClass() int { return int(step.layer) - 1 }
 
-type probe struct{ path []hop }
-
 // cohort holds the probes of one round, which pass each layer together.
 type cohort struct {
 	round            uint64
-	probes           []probe
+	paths            [][]hop
 	judgedLayerCount int
 }
 
@@ -80,7 +78,7 @@ func (monitor *Monitor) addProbe(emitter roster.Index, order *wire.PathOrder) {
 		}
 	}
 	joined := monitor.getOrAddCohort(order)
-	joined.probes = append(joined.probes, probe{path})
+	joined.paths = append(joined.paths, path)
 }
 
 func (monitor *Monitor) getOrAddCohort(order *wire.PathOrder) *cohort {
@@ -118,8 +116,8 @@ func (monitor *Monitor) judgeCohorts(now clock.Instant) {
 		if isComplete := monitor.judgeLayers(now, open); !isComplete && open.round <= lastRound {
 			return false
 		}
-		for _, ended := range open.probes {
-			for _, step := range ended.path {
+		for _, path := range open.paths {
+			for _, step := range path {
 				delete(monitor.awaited, step.duty)
 			}
 		}
@@ -135,9 +133,9 @@ func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete
 		if now.Network < monitor.schedule.GetSlot(open.round, lastLayer).End.Add(monitor.getTransitTimeout(now.Network)+monitor.heartbeatInterval) {
 			return false
 		}
-		for _, judged := range open.probes {
-			if open.judgedLayerCount < len(judged.path) {
-				monitor.judgeEdge(now.Local, &judged.path[open.judgedLayerCount])
+		for _, path := range open.paths {
+			if open.judgedLayerCount < len(path) {
+				monitor.judgeEdge(now.Local, &path[open.judgedLayerCount])
 			}
 		}
 	}
