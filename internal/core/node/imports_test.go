@@ -37,7 +37,7 @@ var pureNames = map[string][]string{
 	"io":             {"ReadFull", "Reader", "Writer"},
 	"math/rand/v2":   {"ChaCha8", "New", "Rand", "Source"}, // NewChaCha8 is not forward-secure; see csprng
 	"runtime":        {"KeepAlive"},
-	"sync/atomic":    {"Pointer"}, // caches of valid signatures
+	"sync/atomic":    {"Pointer"}, // caches of the results of pure functions
 	"time":           {"Duration", "Hour", "Microsecond", "Millisecond", "Minute", "Nanosecond", "Second"},
 }
 

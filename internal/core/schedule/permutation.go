@@ -36,7 +36,7 @@ func (p *permutation) apply(epoch uint64, value int) int {
 	table := p.getMaskTable(epoch)
 	for left, right := p.splitValue(value); ; {
 		for step := range feistelRoundCount {
-			left, right = right, left^p.getMask(table, step, right)
+			left, right = right, left^table.getMask(step, right)
 		}
 		if result := left<<p.halfBits | right; result < p.size {
 			return int(result)
@@ -48,7 +48,7 @@ func (p *permutation) invert(epoch uint64, value int) int {
 	table := p.getMaskTable(epoch)
 	for left, right := p.splitValue(value); ; {
 		for step := feistelRoundCount - 1; step >= 0; step-- {
-			left, right = right^p.getMask(table, step, left), left
+			left, right = right^table.getMask(step, left), left
 		}
 		if result := left<<p.halfBits | right; result < p.size {
 			return int(result)
@@ -60,16 +60,15 @@ func (p *permutation) splitValue(value int) (left, right uint32) {
 	return uint32(value) >> p.halfBits, uint32(value) & (1<<p.halfBits - 1)
 }
 
-// maskTable caches the round function of one epoch, in 4 KiB at 50,000 relays.
+// maskTable holds the round function of one epoch, in 2 KiB at 50,000 relays. It is immutable.
 type maskTable struct {
 	seed     [keys.Size]byte
 	halfBits int
 	epoch    uint64
-	// masks holds 1 + each mask that has been computed.
-	masks []atomic.Uint32
+	masks    [][feistelRoundCount]uint16
 }
 
-// sharedMaskTables is a direct-mapped cache, through which the nodes of a simulation fill one table together.
+// sharedMaskTables is a direct-mapped cache, through which the nodes of a simulation share one table.
 var sharedMaskTables [16]atomic.Pointer[maskTable]
 
 func (p *permutation) getMaskTable(epoch uint64) *maskTable {
@@ -79,21 +78,20 @@ func (p *permutation) getMaskTable(epoch uint64) *maskTable {
 	}
 	slot := &sharedMaskTables[(epoch+uint64(p.seed[0]))%uint64(len(sharedMaskTables))]
 	if table = slot.Load(); table == nil || table.epoch != epoch || table.seed != p.seed || table.halfBits != p.halfBits {
-		table = &maskTable{p.seed, p.halfBits, epoch, make([]atomic.Uint32, feistelRoundCount<<p.halfBits)}
+		table = &maskTable{p.seed, p.halfBits, epoch, make([][feistelRoundCount]uint16, 1<<p.halfBits)}
+		for half := range table.masks {
+			for step := range feistelRoundCount {
+				table.masks[half][step] = uint16(p.encrypt(epoch, step, uint32(half)) & (1<<p.halfBits - 1))
+			}
+		}
 		slot.Store(table)
 	}
 	p.tables[epoch%2] = table
 	return table
 }
 
-func (p *permutation) getMask(table *maskTable, step int, half uint32) uint32 {
-	slot := &table.masks[half*feistelRoundCount+uint32(step)]
-	mask := slot.Load()
-	if mask == 0 {
-		mask = 1 + p.encrypt(table.epoch, step, half)&(1<<p.halfBits-1)
-		slot.Store(mask)
-	}
-	return mask - 1
+func (table *maskTable) getMask(step int, half uint32) uint32 {
+	return uint32(table.masks[half][step])
 }
 
 // hash is a pseudo-random function that is independent of the permutations.

@@ -42,7 +42,7 @@ func TestCachedMasksAreThoseOfTheirSeedSizeAndEpoch(t *testing.T) {
 		for _, order := range slices.Concat(orders, orders[:1], orders[:1]) {
 			for index := range uint32(feistelRoundCount << order.halfBits) {
 				step, half := int(index%feistelRoundCount), index/feistelRoundCount
-				if actual, expected := order.getMask(order.getMaskTable(epoch), step, half), order.encrypt(epoch, step, half)%(1<<order.halfBits); actual != expected {
+				if actual, expected := order.getMaskTable(epoch).getMask(step, half), order.encrypt(epoch, step, half)%(1<<order.halfBits); actual != expected {
 					t.Fatalf("mask %d of epoch %d is %d; expected %d", index, epoch, actual, expected)
 				}
 			}
