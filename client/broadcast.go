@@ -58,10 +58,23 @@ type Receipt struct {
 	// Revision orders the corrections and retractions of one tip.
 	Revision int `json:"revision,omitzero"`
 	// IsTipUnknown: the node has no tip with the Secret of this answer or amendment, so that may be mistyped.
+	// Unless Submission.IsTipPublished, a retraction is then sent without its reason.
 	IsTipUnknown bool `json:"is_tip_unknown,omitzero"`
+	// Successors are the later tips of the channel that CancelTip has ended with this one.
+	Successors []Successor `json:"successors,omitzero"`
+	// NeedsRetraction: CancelTip has cancelled this tip, but a correction of it may be public.
+	NeedsRetraction bool `json:"needs_retraction,omitzero"`
 
 	// submission is set in a pending receipt from StoreSubmission.
 	submission *Submission
+}
+
+// Successor is a tip that no node delivers, because an earlier one of its channel was cancelled. Payload can be submitted again.
+type Successor struct {
+	ID string `json:"id"`
+	// State is StateCancelled, or StateFailed if relays may have seen the tip.
+	State   State  `json:"state"`
+	Payload []byte `json:"payload"`
 }
 
 // Submission is a request to broadcast.
@@ -92,6 +105,9 @@ type Submission struct {
 	IdempotencyStamp string
 	// IsLookup stores nothing: the result is the broadcast of IdempotencyKey, or CodeOutcomeUnknown.
 	IsLookup bool
+	// AcceptsExposure is the sender's consent to being identified. Without it, a node with
+	// Status.NeedsConsent refuses all but a public submission with CodeConsentRequired.
+	AcceptsExposure bool
 
 	// Kind is KindTip if it is empty. Only a tip can have a Channel, and only a retraction an empty Payload.
 	Kind Kind
@@ -105,6 +121,9 @@ type Submission struct {
 	LinkedCount int
 	// LastRevision is the highest Receipt.Revision for that Secret. A correction then supersedes those that the node lacks.
 	LastRevision int
+	// IsTipPublished asserts that the tip of this amendment has left its desk. Without it, a node that lacks
+	// the tip refuses a correction with CodeTipUnknown, and omits the reason of a retraction.
+	IsTipPublished bool
 }
 
 // ErrOutcomeUnknown is wrapped by an error after which the broadcast may still
@@ -124,29 +143,20 @@ func wrapOutcomeUnknown(err error) error {
 func (client *Client) Submit(ctx context.Context, submission Submission, timeout time.Duration) (Receipt, error) {
 	query := newQuery("timeout", timeout.String(), "channel", submission.Channel, "expected_tag", submission.ExpectedTag,
 		"kind", string(submission.Kind), "to", submission.To)
-	if submission.IsSigned {
-		query.Set("signed", "true")
-	}
 	if submission.LastRevision != 0 {
 		query.Set("last_revision", strconv.Itoa(submission.LastRevision))
 	}
 	if submission.LinkedCount != 0 {
 		query.Set("linked_count", strconv.Itoa(submission.LinkedCount))
 	}
-	if submission.IsLookup {
-		query.Set("lookup", "true")
-	}
-	if submission.IsUnlimited {
-		query.Set("unlimited", "true")
-	}
-	if submission.IsPublic {
-		query.Set("public", "true")
-	}
-	if submission.IsLast {
-		query.Set("last", "true")
-	}
-	if submission.IsNewChannel {
-		query.Set("new_channel", "true")
+	for name, isSet := range map[string]bool{
+		"signed": submission.IsSigned, "lookup": submission.IsLookup, "unlimited": submission.IsUnlimited, "public": submission.IsPublic,
+		"last": submission.IsLast, "new_channel": submission.IsNewChannel,
+		"accept_exposure": submission.AcceptsExposure, "tip_published": submission.IsTipPublished,
+	} {
+		if isSet {
+			query.Set(name, "true")
+		}
 	}
 	var hasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }})

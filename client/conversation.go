@@ -142,8 +142,9 @@ func (client *Client) CancelBroadcast(ctx context.Context, id string) (Receipt, 
 	return requestJSON[Receipt](ctx, client, http.MethodDelete, "/v1/broadcasts/"+url.PathEscape(id), nil)
 }
 
-// CancelTip is CancelBroadcast for the tip with secret, whichever token has submitted it. Call it before a retraction,
-// which would publish a tip that has not left. After CodeNotFound or CodeNotCancellable, the tip needs that retraction.
+// CancelTip is CancelBroadcast for the tip with secret, whichever token has submitted it. It also cancels the tip's unsent
+// amendments, and ends Receipt.Successors. Call it before a retraction, which would publish a tip that has not left.
+// The tip needs that retraction after CodeNotFound or CodeNotCancellable, and with Receipt.NeedsRetraction.
 func (client *Client) CancelTip(ctx context.Context, secret Secret) (Receipt, error) {
 	request, err := client.newRequest(ctx, http.MethodDelete, "/v1/broadcasts", nil, nil)
 	if err != nil {

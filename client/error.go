@@ -34,6 +34,10 @@ const (
 	CodeSecretInUse ErrorCode = "secret_in_use"
 	// CodeTipRetracted: the tip takes no further amendment.
 	CodeTipRetracted ErrorCode = "tip_retracted"
+	// CodeTipUnknown: the node lacks the tip of this correction, which may never have left its desk. See Submission.IsTipPublished.
+	CodeTipUnknown ErrorCode = "tip_unknown"
+	// CodeConsentRequired: the desk cannot hide the sender. See Submission.AcceptsExposure.
+	CodeConsentRequired ErrorCode = "consent_required"
 	// CodeNotCancellable: the broadcast may have left the node, or has pending successors.
 	CodeNotCancellable ErrorCode = "not_cancellable"
 	// CodeBroadcastCancelled: the broadcast was cancelled, and is never sent.

@@ -12,6 +12,8 @@ type Status struct {
 	IsReady      bool      `json:"ready"`
 	IsCatchingUp bool      `json:"catching_up"`
 	Warnings     []Warning `json:"warnings"`
+	// NeedsConsent: one of Warnings IsExposure, and the operator has not declared the network not anonymous.
+	NeedsConsent bool `json:"needs_consent"`
 
 	// Index is the node's position in the roster.
 	Index        uint32 `json:"index"`
@@ -78,6 +80,8 @@ const (
 	WarningNetworkTooSmall = "network_too_small"
 	// WarningTooFewRelays: too few of the members relay to hide a sender.
 	WarningTooFewRelays = "too_few_relays"
+	// WarningUptimeTooLow: this desk is new or usually off, so the times at which it runs can identify it as a sender.
+	WarningUptimeTooLow = "uptime_too_low"
 )
 
 // Codes of the warnings that name why a node cannot work. They precede the warnings of the symptoms.
@@ -106,6 +110,11 @@ const (
 type Warning struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
+}
+
+// IsExposure reports whether warning says that the desk cannot hide a sender.
+func (warning Warning) IsExposure() bool {
+	return warning.Code == WarningNetworkTooSmall || warning.Code == WarningTooFewRelays || warning.Code == WarningUptimeTooLow
 }
 
 // FindWarning returns the warning that has code.

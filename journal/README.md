@@ -104,6 +104,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Roster updates](roster-updates.md)
 - [The search index](search-index.md)
 - [What a sender is told](submission-answers.md)
+- [Safe defaults: consent, uptime and withdrawn text](safe-defaults.md)
 - [The web inbox and the reading paths](web-inbox.md)
 - [Forwarding to a webhook](webhook-forwarding.md)
 

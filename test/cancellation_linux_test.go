@@ -15,8 +15,8 @@ import (
 	"testing"
 
 	"treecast/client"
+	"treecast/internal/host/conversation"
 	"treecast/internal/host/devnet"
-	"treecast/internal/testutil/knownbug"
 )
 
 // callConcurrently calls call for each index below count, from a few goroutines.
@@ -109,53 +109,95 @@ func TestRetractCancelsAnUnsentTip(t *testing.T) {
 	checkOnlyCancellation("after a lost request and a lost response", desk.Client, "")
 }
 
-// storeTipWithSuccessor stores an unsent tip with secret, and then a further one in its channel.
+const successorText = "a later tip"
+
+// storeTipWithSuccessor stores a tip with secret, and then a further one in its channel.
 func storeTipWithSuccessor(ctx context.Context, t *testing.T, desk devnet.Node, secret client.Secret) (tip, successor client.Receipt) {
-	fillQueue(ctx, t, desk)
 	tip, err := desk.Client.StoreSubmission(ctx, client.Submission{Payload: []byte(conversationTip), Secret: secret, Channel: "story"})
 	checkNoError(t, err)
-	successor, err = desk.Client.StoreSubmission(ctx, newTip("story", "a later tip"))
+	successor, err = desk.Client.StoreSubmission(ctx, client.Submission{Payload: []byte(successorText), Secret: client.NewSecret(), Channel: "story"})
 	checkNoError(t, err)
 	return tip, successor
 }
 
 func TestRetractCancelsAnUnsentTipThatHasASuccessor(t *testing.T) {
 	ctx, secret, path := startParallelTest(t), client.NewSecret(), filepath.Join(t.TempDir(), "secret")
-	desk := startCluster(ctx, t, 5).Nodes[4]
+	cluster, expected := startCluster(ctx, t, 5), payloadSet{}
+	desk := cluster.Nodes[4]
 	checkNoError(t, os.WriteFile(path, []byte(secret), 0o600))
+	fillers := fillQueue(ctx, t, desk)
 	tip, successor := storeTipWithSuccessor(ctx, t, desk, secret)
-	output, _ := exec.CommandContext(ctx, "treecast", "retract", "--config", desk.ConfigFile, "--timeout", "0s", "--secret-file", path).CombinedOutput()
-	tip, tipErr := desk.Client.GetReceipt(ctx, tip.ID)
-	successor, successorErr := desk.Client.GetReceipt(ctx, successor.ID)
-	checkNoError(t, errors.Join(tipErr, successorErr))
-	if successor.State != client.StatePending {
-		t.Errorf("the successor is %s; expected pending", successor.State)
+	correction, err := desk.Client.StoreSubmission(ctx, client.Submission{Kind: client.KindCorrection, Secret: secret, Payload: []byte(conversationCorrection)})
+	checkNoError(t, err)
+	output, err := exec.CommandContext(ctx, "treecast", "retract", "--config", desk.ConfigFile, "--secret-file", path, "A reason.").CombinedOutput()
+	if text := string(output); err != nil || !strings.Contains(text, "cancelled "+tip.ID) || !strings.Contains(text, successor.ID) || !strings.HasSuffix(strings.Split(text, "\n")[0], successorText) {
+		t.Errorf("retract printed %q and ended with %v; expected the cancellation, and the successor's ID and text", output, err)
 	}
-	var violation error
-	if tip.State != client.StateCancelled {
-		violation = fmt.Errorf("the unsent tip is %s; expected cancelled", tip.State)
-		_, retractionID, _ := strings.Cut(string(output), "pending ")
-		if !strings.Contains(string(output), "will be published with its retraction") || len(retractionID) < len(tip.ID) {
-			t.Fatalf("retract printed %q; expected a warning and a pending retraction", output)
-		}
-		for _, id := range []string{retractionID[:len(tip.ID)], successor.ID, tip.ID} { // The warning advises these steps.
-			_, err := desk.Client.CancelBroadcast(ctx, id)
-			checkNoError(t, err)
+	if repeat, err := desk.Client.CancelTip(ctx, secret); len(repeat.Successors) != 1 || string(repeat.Successors[0].Payload) != successorText {
+		t.Errorf("a repeat of the cancellation gave %+v and %v; expected the successor's text", repeat, err)
+	}
+	expected.cancelFillers(ctx, t, desk, fillers)
+	cluster.KillNode(desk.Index)
+	restartNode(ctx, t, cluster, desk.Index)
+	for _, id := range []string{tip.ID, successor.ID, correction.ID} {
+		if receipt, err := desk.Client.GetReceipt(ctx, id); receipt.State != client.StateCancelled {
+			t.Errorf("after a crash, a receipt is %+v with error %v; expected cancelled", receipt, err)
 		}
 	}
-	knownbug.ExpectFailure(t, "successor-prevents-cancellation", violation)
+	expected.broadcastTips(ctx, t, desk, newTip("", successorText))
+	expected.checkDeliveries(ctx, t, cluster.Nodes)
 }
 
-func TestInboxWarnsThatASuccessorPreventsTheCancellation(t *testing.T) {
+func TestAmendmentPublishesNoTextOfATipThatTheDeskLacks(t *testing.T) {
+	ctx, path := startParallelTest(t), filepath.Join(t.TempDir(), "secret")
+	cluster, expected := startCluster(ctx, t, 5), payloadSet{}
+	desk, otherDesk := cluster.Nodes[4], cluster.Nodes[3]
+	fillers := fillQueue(ctx, t, desk)
+	output, _ := exec.CommandContext(ctx, "treecast", "send", "--config", desk.ConfigFile, "--timeout", "0s", "--secret-file", path, conversationTip).Output()
+	tipID := strings.TrimSpace(strings.TrimPrefix(string(output), "pending "))
+	checkCommandRefusal(ctx, t, otherDesk, "--tip-published", "correct", "--secret-file", path, conversationCorrection)
+	_, err := desk.Client.CancelBroadcast(ctx, tipID)
+	checkNoError(t, err)
+	expected.cancelFillers(ctx, t, desk, fillers)
+	cluster.KillNode(desk.Index)
+	restartNode(ctx, t, cluster, desk.Index)
+
+	// Without its ID, the restarted node knows as little of the tip as once it has erased the receipt.
+	content, err := os.ReadFile(path)
+	checkNoError(t, errors.Join(err, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), tipID, strings.Repeat("a", len(tipID)))), 0o600)))
+	checkCommandRefusal(ctx, t, desk, "--tip-published", "correct", "--secret-file", path, conversationCorrection)
+	runAmendment := func(arguments ...string) string {
+		return runJSONCommand[client.Receipt](ctx, t, desk.ConfigFile, append(arguments, "--secret-file", path)...)[0].ID
+	}
+	expected[runAmendment("correct", "--tip-published", "an asserted correction")] = "an asserted correction"
+	expected[runAmendment("retract", "a reason that names the source")] = conversation.DefaultRetractionText
+	expected.checkDeliveries(ctx, t, cluster.Nodes)
+}
+
+func TestInboxRetractionReturnsTheTextOfASuccessor(t *testing.T) {
 	f, secret := startSendingTest(t), client.NewSecret()
 	f.activateControl("#use-secret")
 	f.fillField("#secret", appendChecksum(secret))
 	f.activateControl("#retract")
-	storeTipWithSuccessor(f.testCtx, t, f.desk, secret)
+	fillQueue(f.testCtx, t, f.desk)
+	tip, _ := storeTipWithSuccessor(f.testCtx, t, f.desk, secret)
 	f.activateControl("#confirm-retraction")
-	f.waitForText("#author-outcome", "Pending.")
-	if outcome := f.readTexts("#author-outcome")[0]; !strings.Contains(outcome, "will be published with its retraction") {
-		t.Errorf("the page says %q; expected a warning that the unsent tip is published", outcome)
+	f.waitForText("#author-outcome", "Neither it nor the retraction is sent. Its channel has ended")
+	f.activateControl("#author-dialog .close-dialog")
+	f.waitForText(".successor .tip-text", successorText)
+	if receipt, err := f.desk.Client.GetReceipt(f.testCtx, tip.ID); receipt.State != client.StateCancelled {
+		t.Errorf("the tip is %s with error %v; expected cancelled", receipt.State, err)
+	}
+}
+
+func TestInboxCorrectsAnUnknownTipOnlyAtTheSecondRequest(t *testing.T) {
+	f := startSendingTest(t)
+	f.activateControl("#use-secret")
+	f.fillField("#secret", appendChecksum(client.NewSecret())+" linked_count 1")
+	f.fillField("#author-text", conversationCorrection)
+	for _, expected := range []string{"If the tip has been published, send again.", "Accepted."} {
+		f.activateControl("#correct")
+		f.waitForText("#author-outcome", expected)
 	}
 }
 

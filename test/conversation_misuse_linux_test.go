@@ -90,7 +90,7 @@ func TestWebhookGetsOnlyTheAmendmentsOfItsTips(t *testing.T) {
 	desk := cluster.Nodes[4]
 	startCommand(t, "forward", "--config", desk.ConfigFile, "--url", webhook.URL, "--cursor-file", filepath.Join(t.TempDir(), "cursor"), "--match", "harbor")
 	for _, text := range []string{"An advertisement.", conversationTip} {
-		_, err := desk.Client.Broadcast(ctx, client.Submission{Kind: client.KindRetraction, Secret: client.NewSecret(), Payload: []byte(text)})
+		_, err := desk.Client.Broadcast(ctx, client.Submission{Kind: client.KindRetraction, Secret: client.NewSecret(), Payload: []byte(text), IsTipPublished: true})
 		checkNoError(t, err)
 	}
 	waitUntil(ctx, t, "the webhook has a post", func() bool { return len(payloads) > 0 })

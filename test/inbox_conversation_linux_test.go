@@ -160,7 +160,7 @@ func TestInboxRefusesSecretsAndOmitsForeignRetractions(t *testing.T) {
 	tab.openInbox(desk)
 	tab.activateControl("#watches button")
 	for _, text := range []string{"An advertisement.", conversationTip} {
-		_, err := desk.Client.Broadcast(ctx, client.Submission{Kind: client.KindRetraction, Secret: client.NewSecret(), Payload: []byte(text)})
+		_, err := desk.Client.Broadcast(ctx, client.Submission{Kind: client.KindRetraction, Secret: client.NewSecret(), Payload: []byte(text), IsTipPublished: true})
 		checkNoError(t, err)
 	}
 	tab.waitForText(".tip > .tip-text", conversationTip)

@@ -54,9 +54,7 @@ func createCluster(t testing.TB, nodeCount int, edits ...func(*roster.Parameters
 
 func createClusterWithMembers(t testing.TB, nodeCount int, editRoster func(*roster.Parameters, []roster.Member)) *devnet.Cluster {
 	t.Helper()
-	executable, err := exec.LookPath("treecast")
-	checkNoError(t, err)
-	network, err := devnet.Generate(t.TempDir(), devnet.Spec{
+	return generateCluster(t, devnet.Spec{
 		NodeCount: nodeCount,
 		EditRoster: func(parameters *roster.Parameters, members []roster.Member) {
 			parameters.TreesPerRound = 4
@@ -65,6 +63,13 @@ func createClusterWithMembers(t testing.TB, nodeCount int, editRoster func(*rost
 		// BenchmarkReading needs more than the default.
 		EditConfig: func(_ int, settings *config.Node) { settings.RetentionBytes = 16 << 30 },
 	})
+}
+
+func generateCluster(t testing.TB, spec devnet.Spec) *devnet.Cluster {
+	t.Helper()
+	executable, err := exec.LookPath("treecast")
+	checkNoError(t, err)
+	network, err := devnet.Generate(t.TempDir(), spec)
 	checkNoError(t, err)
 	cluster := devnet.NewCluster(network, devnet.NewNodeCommandFunc(executable))
 	t.Cleanup(func() {

@@ -218,6 +218,9 @@ var operatorArguments = []string{"operator", "serve", "--activation-delay", "3s"
 
 func (host *host) startOperator(ip netip.Addr, flags ...string) {
 	host.run("treecast", append([]string{"operator", "init", "--address", ip.String()}, flags...)...)
+	if host.executable == "treecast" { // An earlier release lacks the parameter.
+		host.run("treecast", "operator", "set", "not_anonymous=1")
+	}
 	host.start(operatorArguments...)
 	host.waitForOutput("{", "operator", "status", "--json")
 }

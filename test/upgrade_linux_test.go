@@ -65,7 +65,7 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	var tips []string
 	sendTip := func(desk *host, text string, flags ...string) {
 		tips = append(tips, text)
-		desk.sendUntilAccepted(text, flags...)
+		desk.sendUntilAccepted(text, desk.appendConsentFlag(flags)...)
 	}
 	upgrade := (*host).upgradeService
 	joiningHost := segment.addHost(t)
@@ -206,6 +206,14 @@ func (host *host) sendUntilAccepted(text string, flags ...string) {
 	host.waitForOutput("accepted", append([]string{"send", "--idempotency-key", text, text}, flags...)...)
 }
 
+// appendConsentFlag is for a small network of an earlier release, whose roster lacks not_anonymous.
+func (host *host) appendConsentFlag(flags []string) []string {
+	if host.executable != "treecast" {
+		return flags
+	}
+	return append(flags, "--accept-exposure")
+}
+
 // storePendingTip leaves a firewall rule that drops the host's cells.
 func (host *host) storePendingTip(channel, text string) {
 	host.setFirewall("output", "udp length > 500 drop;")
@@ -215,7 +223,7 @@ func (host *host) storePendingTip(channel, text string) {
 // storeTip returns once the host has one pending tip.
 func (host *host) storeTip(text string, flags ...string) {
 	sendTip := func() {
-		_, _ = host.tryRun("treecast", append([]string{"send", "--timeout", "1s", "--idempotency-key", text, text}, flags...)...)
+		_, _ = host.tryRun("treecast", append([]string{"send", "--timeout", "1s", "--idempotency-key", text, text}, host.appendConsentFlag(flags)...)...)
 	}
 	sendTip()
 	host.waitForStatus("has a pending tip", func(status client.Status) bool {

@@ -70,7 +70,7 @@ func checkChainUpgrade(t *testing.T, segment *segment, isOperatorFirst bool) {
 	var tips []string
 	sendTip := func(desk *host, text string, flags ...string) {
 		tips = append(tips, text)
-		desk.sendUntilAccepted(text, flags...)
+		desk.sendUntilAccepted(text, desk.appendConsentFlag(flags)...)
 	}
 
 	// The desks have secrets, a pin, a watch, a token, an open channel and a pending tip.
@@ -161,9 +161,9 @@ func checkUpgradedNewsroom(sender, reader *host, tipID string) {
 		t.Errorf("the watches are %+v; expected one with 3 new matches and no gap", watches.Watches)
 	}
 	questionID := sender.waitForEntry("old question", "replies", "--json", "--secret-file", "secret").ID
-	sender.waitForOutput("accepted", "answer", "--idempotency-key", "answer", "--secret-file", "secret", questionID, "new answer")
+	sender.waitForOutput("accepted", "answer", "--accept-exposure", "--idempotency-key", "answer", "--secret-file", "secret", questionID, "new answer")
 	reader.waitForOutput("new answer", "replies", "--secret-file", "secret")
-	sender.waitForOutput("accepted", "correct", "--idempotency-key", "correction", "--secret-file", "secret", "new correction")
+	sender.waitForOutput("accepted", "correct", "--accept-exposure", "--idempotency-key", "correction", "--secret-file", "secret", "new correction")
 	reader.waitForOutput("corrected", "show", "--json", tipID)
 }
 

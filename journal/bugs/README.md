@@ -565,7 +565,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After a restart, a renewed tip that was delivered in a gap stayed pending](restart-forgets-gap-of-renewed-tip.md)
 - [A revoked desk with a cancelled pending key answers 429 after a restart](restart-forgets-refused-pending-key.md)
 - [Just after a start, an open channel was listed as exhausted](restart-lists-channel-as-exhausted.md)
-- [Open: after a restart, a command can publish an amendment of a cancelled tip](restart-publishes-reason-of-cancelled-tip.md)
+- [After a restart, a command published an amendment of a cancelled tip](restart-publishes-reason-of-cancelled-tip.md)
 - [After a restart, an older correction could win](restart-repeats-revision.md)
 - [A restart of the service cleared the fault alarm for minutes](restart-resets-fault-ratio.md)
 - [A revoked login was valid again after a restart](restart-revives-login.md)
@@ -716,7 +716,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A stream with a query showed a retracted tip without its status](stream-omits-retracted-status.md)
 - [A stream refused the parameter `lastEventId`](stream-refuses-last-event-id-parameter.md)
 - [`send --strict` sent in a small network after its node had waited for a key](strict-send-ignores-small-network.md)
-- [Open: a retraction publishes an unsent tip that has later tips in its channel](successor-prevents-cancellation.md)
+- [A retraction published an unsent tip that had later tips in its channel](successor-prevents-cancellation.md)
 - [A suspended desk could not withdraw its offer to relay](suspension-blocks-withdrawal.md)
 - [After a suspension, the inbox listed old tips first](suspension-lists-old-tips-first.md)
 - [`directories replace` with swapped names reported success](swapped-replace-succeeds.md)

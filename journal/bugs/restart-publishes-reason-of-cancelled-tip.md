@@ -1,4 +1,4 @@
-# Open: after a restart, a command can publish an amendment of a cancelled tip
+# After a restart, a command published an amendment of a cancelled tip
 
 **Found.** By an independent test of the web inbox, on real processes.
 
@@ -12,12 +12,12 @@ Both now also warn if a pending correction prevents the cancellation.
 
 A second test ran `retract` 135 s after `cancel`, when the receipt was erased, and it published its reason. The running node now answers from its memory, and refuses a correction of that tip.
 
-**What remains.** A tip is cancelled by its ID, in the inbox or by an interrupted `retract`, so that its secret's file does not record that. The node restarts, and erases the receipt. `retract` and `correct` then publish their text, and only warn.
+**What remained.** A tip is cancelled by its ID, so that its secret's file does not record that. The node restarts, and erases the receipt.
+The file and the desk then hold the same as for a tip that has left and that the desk lacks, and `retract` and `correct` published their text.
 
-**Why it stays.** The file and the desk then hold the same as for a tip that has left and that the desk lacks, whose first retraction must be sent.
-Storing the author keys of cancelled tips would leave evidence on the disk. Demanding a second command would make a script lose such a retraction.
+**Fix.** The node [needs evidence of the publication](../safe-defaults.md#withdrawn-text) before it publishes an amendment's text.
 
 **Cost.** A second click in the inbox at a desk that lacks the tip, and a second `retract` there after an unanswered request.
 
 **Test.** `TestInboxAsksBeforeItAmendsACancelledTip`, `TestRetractSendsNothingAfterAnUnansweredCancellationOfAnUnknownTip`, `TestCancelledTipTakesNoCorrectionUnlessTheDeskHasACopy` and
-`TestCancellationOfATipThatIsBeingStoredIsBusy`. Expected failure: `TestRetractPublishesNoReasonOfATipThatWasCancelledBeforeARestart`.
+`TestCancellationOfATipThatIsBeingStoredIsBusy`. `TestAmendmentPublishesNoTextOfATipThatTheDeskLacks` covers the restart.

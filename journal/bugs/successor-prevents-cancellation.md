@@ -1,4 +1,4 @@
-# Open: a retraction publishes an unsent tip that has later tips in its channel
+# A retraction published an unsent tip that had later tips in its channel
 
 **Found.** By an independent test of the [cancellation by a secret](retraction-misses-cancellation.md), on real processes.
 
@@ -8,14 +8,15 @@
 
 **Failed attempt.** The outbox cancelled the first tip regardless. Among five real nodes, the second was still pending and undelivered after 150 s. Without the cancellation, both were accepted within 30 s.
 
-**Why no fix exists in this protocol.** The node has promised to deliver the second tip under the ID in its receipt. Each way to withhold the first breaks that promise:
+**Why the later tips cannot be kept.** The node has promised to deliver the second tip under the ID in its receipt. Each way to withhold the first breaks that promise:
 
 - Cancelling the later tips too loses tips that nobody has retracted.
 - Signing them again, without the first or after a placeholder, changes their IDs. Without the first it also changes their sequences, which a tip's secret has signed, and no node stores a secret.
 - Refusing the retraction leaves the first tip pending, which is then published unretracted.
 
-A fix needs a message that names its predecessor only by its sequence, and a signed notice that skips one. That changes the format of messages and the directories' rules.
+Keeping them needs a message that names its predecessor only by its sequence, and a signed notice that skips one. That changes the format of messages and the directories' rules.
 
-**Partial fix.** `retract` warns, and names the way out: cancel the retraction, the later tips and then the tip. The web inbox said only "Pending", and now warns too.
+**Fix.** A warning came first, and left the tip to be published. The cancellation by a secret now ends the later tips too, and returns their text
+([the comparison](../safe-defaults.md#withdrawn-text)).
 
-**Test.** `TestInboxWarnsThatASuccessorPreventsTheCancellation`. Expected failure: `TestRetractCancelsAnUnsentTipThatHasASuccessor`, which also checks the way out.
+**Test.** `TestRetractCancelsAnUnsentTipThatHasASuccessor`, `TestInboxRetractionReturnsTheTextOfASuccessor` and `TestCancellationEndsOnlyTheDependents`.

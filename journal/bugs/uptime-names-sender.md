@@ -4,7 +4,7 @@ The threat model lists this leak, and `scenarios/controls/leave-on-accept.toml` 
 
 **Cause.** Colluders see when each desk starts and stops, and a tip is released a few seconds before its acceptance.
 
-**Done.** The advice now says to leave the node running.
+**Done.** The advice now says to leave the node running, and a desk that is new or usually off [needs its sender's consent](../safe-defaults.md#uptime).
 
 **Built and removed:** a uniform random delay of each acceptance. The control ran for 900 s with 0.17 stops a second, as 50,000 members have if 1.25% stop per hour,
 and the estimator's window was widened by the delay. Each column is one run of about 160 tips.

@@ -67,7 +67,7 @@ func (server *server) sendCanary(ctx context.Context) (delivery, acceptance time
 	for {
 		if status, err = server.node.GetStatus(ctx); err == nil {
 			submittedAt = time.Now()
-			if receipt, err = server.node.StoreSubmission(ctx, client.Submission{Payload: payload}); err == nil {
+			if receipt, err = server.node.StoreSubmission(ctx, client.Submission{Payload: payload, AcceptsExposure: true}); err == nil {
 				break
 			}
 		}

@@ -104,8 +104,8 @@ func (health Health) findWarning(codes ...string) (warning client.Warning, exist
 }
 
 var (
-	// omittedWarningCodes do not describe the network. All but the first depend on the directory node's outbox.
-	omittedWarningCodes = []string{client.WarningJoining, node.WarningCheckingChannels, "broadcast_deferred", "broadcast_withheld"}
+	// omittedWarningCodes do not describe the network. All but the first two depend on the directory node's outbox.
+	omittedWarningCodes = []string{client.WarningJoining, client.WarningUptimeTooLow, node.WarningCheckingChannels, "broadcast_deferred", "broadcast_withheld"}
 	// outageWarningCodes are the diagnoses of a node that cannot reach the relays.
 	outageWarningCodes = []string{client.WarningNetworkUnreachable, client.WarningTCPBlocked, client.WarningUDPBlocked, client.WarningAddressChanged}
 )

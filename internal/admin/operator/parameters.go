@@ -137,6 +137,9 @@ func getChannelLengthLimit(parameters roster.Parameters, memberCount, relayCount
 // checkAnonymity judges the overrides for every size that the network may reach,
 // because they stay while it grows.
 func (network Network) checkAnonymity() error {
+	if len(network.Overrides) == 1 && network.hasOverride("not_anonymous") { // It leaves the default protocol, and the model takes seconds.
+		return nil
+	}
 	for _, memberCount := range []int{max(network.MemberCount, designMemberCount), roster.MinAnonymousMemberCount} {
 		parameters, err := network.resolveParameters(memberCount, memberCount)
 		if err != nil {

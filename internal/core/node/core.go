@@ -63,6 +63,8 @@ type Core interface {
 	GetReceipt(id message.ID) (outbox.Receipt, bool)
 	// CancelBroadcast erases a broadcast that has not left. The result appears in Actions.Receipts.
 	CancelBroadcast(id message.ID) error
+	// CancelWithDependents is CancelBroadcast, and also ends the broadcasts that need this one. It returns the later ones of its channel.
+	CancelWithDependents(id message.ID) ([]outbox.Successor, error)
 	// ListChannels describes this node's channels.
 	ListChannels() []outbox.ChannelSummary
 	// CloseChannel erases a channel. The result appears in Actions.Closures.

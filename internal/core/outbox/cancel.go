@@ -8,34 +8,97 @@ import (
 	"treecast/internal/format/message"
 )
 
-// ErrNotCancellable is wrapped by every error of CancelBroadcast. One that may pass also wraps a *BusyError.
+// ErrNotCancellable is wrapped by every error of a cancellation. One that may pass also wraps a *BusyError.
 var ErrNotCancellable = errors.New("the broadcast cannot be cancelled")
 
 // CancelBroadcast erases a pending broadcast that has certainly not left, and ends its channel.
 // Its receipt has StateCancelled once that is stored.
 func (outbox *Outbox) CancelBroadcast(id message.ID) error {
 	cancelled := outbox.entriesByID[id]
-	switch {
-	case cancelled != nil && cancelled.Receipt.State == StateCancelled:
+	if cancelled != nil && cancelled.Receipt.State == StateCancelled {
 		return nil
-	case cancelled == nil || !cancelled.isCertainlyUnsent() || outbox.Inbox.IsPooled(id):
-		return fmt.Errorf("%w: it may have left this node", ErrNotCancellable)
-	case slices.ContainsFunc(outbox.entries, func(e *entry) bool {
-		return !e.isFinal() && e.Receipt.Tag == cancelled.Receipt.Tag && e.Receipt.Sequence > cancelled.Receipt.Sequence
-	}):
+	}
+	switch err := outbox.checkUnsent(cancelled); {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(outbox.entries, cancelled.precedes):
 		return fmt.Errorf("%w: later broadcasts of its channel need it; cancel those first", ErrNotCancellable)
 	case slices.ContainsFunc(outbox.entries, func(e *entry) bool { return slices.Contains(e.amendedIDs, id) }):
 		return fmt.Errorf("%w: its later corrections or retraction would then be sent without it; cancel those first", ErrNotCancellable)
-	case cancelled.phase == phaseWaiting:
-		if err := outbox.checkLostState(cancelled); err != nil {
-			return err
+	}
+	outbox.withdrawBroadcast(cancelled, StateCancelled)
+	return nil
+}
+
+// Successor is a broadcast that has ended because an earlier one of its channel was cancelled.
+type Successor struct {
+	Message *message.Message
+	// State is StateCancelled, or StateFailed if Message may have left. No node delivers it without its predecessor.
+	State State
+}
+
+// CancelWithDependents is CancelBroadcast for a broadcast that others need. In the same write, it ends the later broadcasts of the
+// channel, which it returns, and cancels the unsent amendments of all of them. After an error, nothing has changed.
+func (outbox *Outbox) CancelWithDependents(id message.ID) (successors []Successor, err error) {
+	first := outbox.entriesByID[id]
+	if first != nil && first.Receipt.State == StateCancelled {
+		return nil, nil
+	}
+	if err := outbox.checkUnsent(first); err != nil {
+		return nil, err
+	}
+	finalStates := map[*entry]State{first: StateCancelled}
+	isEnding := func(e *entry) bool { return finalStates[e] > StatePending }
+	for _, dependent := range outbox.entries { // An amendment follows what it amends.
+		isSuccessor := first.precedes(dependent)
+		if !isSuccessor && !outbox.isAnyAmended(dependent, isEnding) {
+			continue
+		}
+		err := outbox.checkUnsent(dependent)
+		if _, isBusy := errors.AsType[*BusyError](err); isBusy {
+			return nil, err
+		}
+		if err == nil {
+			finalStates[dependent] = StateCancelled
+		} else if isSuccessor {
+			finalStates[dependent] = StateFailed
+		}
+		if isSuccessor {
+			successors = append(successors, Successor{dependent.Message, finalStates[dependent]})
 		}
 	}
-	outbox.endChannel(cancelled.Receipt.Tag, endCancelled)
-	cancelled.Receipt.Remaining = 0
-	outbox.finishBroadcast(cancelled, StateCancelled)
-	outbox.RequestWrite()
+	for _, e := range outbox.entries {
+		if isEnding(e) {
+			outbox.withdrawBroadcast(e, finalStates[e])
+		}
+	}
+	return successors, nil
+}
+
+// precedes reports whether later is a pending broadcast of the channel of e that follows it.
+func (e *entry) precedes(later *entry) bool {
+	return !later.isFinal() && later.Receipt.Tag == e.Receipt.Tag && later.Receipt.Sequence > e.Receipt.Sequence
+}
+
+// checkUnsent returns nil if e, which may be nil, is stored and has certainly not left.
+func (outbox *Outbox) checkUnsent(e *entry) error {
+	switch {
+	case e != nil && e.isStoring():
+		return fmt.Errorf("%w: %w", ErrNotCancellable, &BusyError{Reason: "this node is still storing the broadcast, or one that needs it", RetryAfter: WriteInterval})
+	case e == nil || !e.isCertainlyUnsent() || outbox.Inbox.IsPooled(e.Receipt.ID):
+		return fmt.Errorf("%w: it may have left this node", ErrNotCancellable)
+	case e.phase == phaseWaiting:
+		return outbox.checkLostState(e)
+	}
 	return nil
+}
+
+// withdrawBroadcast ends withdrawn and its channel at a client's request.
+func (outbox *Outbox) withdrawBroadcast(withdrawn *entry, state State) {
+	outbox.endChannel(withdrawn.Receipt.Tag, endCancelled)
+	withdrawn.Receipt.Remaining = 0
+	outbox.finishBroadcast(withdrawn, state)
+	outbox.RequestWrite()
 }
 
 func (e *entry) isCertainlyUnsent() bool {

@@ -54,7 +54,7 @@ func (outbox *Outbox) Submit(now clock.Network, submission Submission) (Receipt,
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := cmp.Or(outbox.checkArrivalLimit(channel), outbox.checkCapacity(now, channel, submission)); err != nil {
+	if err := cmp.Or(outbox.checkArrivalLimit(channel), outbox.checkCapacity(now, channel, submission), submission.Refusal); err != nil {
 		return Receipt{}, err
 	}
 	if submission.Seed != nil && channel.Last.Sequence == 0 {

@@ -60,6 +60,10 @@ type Submission struct {
 	Owner Owner
 	// MayHaveLeft: an earlier process may have sent the same message, so it cannot be cancelled.
 	MayHaveLeft bool
+	// AcceptsExposure: the sender consents to a broadcast that this desk cannot hide. Only the driver reads it.
+	AcceptsExposure bool
+	// Refusal, if not nil, is the result of a new submission that a ready outbox would store. A repeat still gets its Receipt.
+	Refusal error
 	// EncodePayload, if not nil, returns the payload of the next message of channel, or a refusal. Payload then only identifies repeats.
 	EncodePayload func(channel Channel) ([]byte, error)
 }

@@ -30,6 +30,8 @@ type Backend interface {
 	GetReceipt(ctx context.Context, id message.ID) (receipt outbox.Receipt, exists bool, err error)
 	// CancelBroadcast returns once the cancellation is durable.
 	CancelBroadcast(ctx context.Context, id message.ID) (outbox.Receipt, error)
+	// CancelWithDependents is CancelBroadcast for outbox.Outbox.CancelWithDependents. It returns the successors with an error too.
+	CancelWithDependents(ctx context.Context, id message.ID) (outbox.Receipt, []outbox.Successor, error)
 	// GetConversationLog returns the node's index of replies and amendments.
 	GetConversationLog() *conversation.Log
 	// ListChannels describes this node's channels.
@@ -45,6 +47,8 @@ type Backend interface {
 // Status is the health of the core and of its driver.
 type Status struct {
 	node.Status
+	// NeedsConsent: Submit refuses an anonymous submission without AcceptsExposure.
+	NeedsConsent bool
 	// StoreError is the error of the latest write if that failed, and otherwise nil.
 	StoreError error
 	// ReadError is a recent failure to read the log, or nil.

@@ -15,6 +15,7 @@ import (
 	"treecast/client"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
+	"treecast/internal/host/conversation"
 )
 
 // How long a submission waits for its outcome.
@@ -125,6 +126,9 @@ func readSubmission(request *http.Request, query url.Values) (submission outbox.
 	if submission.IsLookup, err = parseFlag(query, "lookup"); err != nil {
 		return submission, err
 	}
+	if submission.AcceptsExposure, err = parseFlag(query, "accept_exposure"); err != nil {
+		return submission, err
+	}
 	if query.Has("expected_tag") {
 		tag, err := hex.DecodeString(query.Get("expected_tag"))
 		if err != nil || len(tag) != len(message.Tag{}) || message.Tag(tag) == (message.Tag{}) {
@@ -150,7 +154,7 @@ func readSubmission(request *http.Request, query url.Values) (submission outbox.
 	case err != nil:
 		return submission, newError(client.CodeInvalidRequest, "read the payload: %v", err)
 	case len(submission.Payload) == 0 && query.Get("kind") == string(client.KindRetraction):
-		submission.Payload = []byte(defaultRetractionText)
+		submission.Payload = []byte(conversation.DefaultRetractionText)
 	case len(submission.Payload) == 0:
 		return submission, newError(client.CodeInvalidRequest, "the payload is empty; expected 1 to %d bytes", message.MaxPayloadSize)
 	case len(submission.Payload) > message.MaxPayloadSize:

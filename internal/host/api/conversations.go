@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -15,18 +16,18 @@ import (
 	"treecast/internal/host/conversation"
 )
 
-// defaultRetractionText keeps every payload non-empty, and explains a retraction to a client that ignores its kind.
-const defaultRetractionText = "The sender has retracted a tip."
-
 const authorPathPrefix = "/v1/authors/"
 
-// parameterNamesByKind lists the parameters of a submission, besides kind, lookup and timeout.
+// commonParameterNames apply to a submission of any kind.
+var commonParameterNames = []string{"kind", "lookup", "timeout", "accept_exposure"}
+
+// parameterNamesByKind lists the other parameters of a submission.
 var parameterNamesByKind = map[client.Kind][]string{
 	client.KindTip:        {"channel", "new_channel", "expected_tag", "unlimited", "public", "last"},
 	client.KindQuestion:   {"to", "signed"},
 	client.KindAnswer:     {"to", "linked_count", "last_revision"},
-	client.KindCorrection: {"linked_count", "last_revision"},
-	client.KindRetraction: {"linked_count", "last_revision"},
+	client.KindCorrection: {"linked_count", "last_revision", "tip_published"},
+	client.KindRetraction: {"linked_count", "last_revision", "tip_published"},
 }
 
 func parseKind(query url.Values) (client.Kind, error) {
@@ -39,7 +40,7 @@ func parseKind(query url.Values) (client.Kind, error) {
 		return kind, newError(client.CodeInvalidRequest, "kind is %.100q; expected tip, question, answer, correction or retraction", kind)
 	}
 	for name := range query {
-		if name != "kind" && name != "lookup" && name != "timeout" && !slices.Contains(names, name) {
+		if !slices.Contains(commonParameterNames, name) && !slices.Contains(names, name) {
 			return kind, newError(client.CodeInvalidRequest, "the parameter %s does not apply to the kind %s", name, kind)
 		}
 	}
@@ -78,6 +79,9 @@ func parseConversationRequest(header http.Header, query url.Values) (parsed conv
 			return parsed, newError(client.CodeInvalidRequest, "%s is %.100q; expected that of the latest receipt", name, query.Get(name))
 		}
 		*variable = int(value)
+	}
+	if parsed.IsTipPublished, err = parseFlag(query, "tip_published"); err != nil {
+		return parsed, err
 	}
 	parsed.IsSigned, err = parseFlag(query, "signed")
 	return parsed, err
@@ -125,23 +129,32 @@ func (handler *handler) serveTipCancellation(writer http.ResponseWriter, request
 	if err != nil {
 		return err
 	}
-	id, err := handler.backend.GetConversationLog().FindCancellationTarget(*secret)
+	receipt, err := handler.cancelTip(request.Context(), *secret)
 	if err != nil {
 		return err
 	}
-	if receipt, isCancelled := handler.backend.GetConversationLog().FindCancelledTip(request.Context(), *secret); isCancelled {
-		writeJSON(writer, http.StatusOK, convertReceipt(receipt))
-		return nil
+	converted := convertReceipt(receipt)
+	handler.backend.GetConversationLog().CompleteCancellation(*secret, &converted)
+	writeJSON(writer, http.StatusOK, converted)
+	return nil
+}
+
+func (handler *handler) cancelTip(ctx context.Context, secret conversation.Secret) (outbox.Receipt, error) {
+	log := handler.backend.GetConversationLog()
+	id, err := log.FindCancellationTarget(secret)
+	if err != nil {
+		return outbox.Receipt{}, err
+	}
+	if receipt, isCancelled := log.FindCancelledTip(ctx, secret); isCancelled {
+		return receipt, nil
 	}
 	// The outbox cancels only a stored tip, and its refusal would make the client publish this one.
-	if receipt, _, _ := handler.backend.Backend.GetReceipt(request.Context(), id); id == (message.ID{}) || receipt.ID == id && receipt.State == outbox.StateStoring {
-		return &outbox.BusyError{Reason: "this node is still storing the tip", RetryAfter: time.Second}
+	if receipt, _, _ := handler.backend.Backend.GetReceipt(ctx, id); id == (message.ID{}) || receipt.ID == id && receipt.State == outbox.StateStoring {
+		return outbox.Receipt{}, &outbox.BusyError{Reason: "this node is still storing the tip", RetryAfter: time.Second}
 	}
-	receipt, err := handler.backend.Backend.CancelBroadcast(request.Context(), id)
-	if err == nil {
-		writeJSON(writer, http.StatusOK, convertReceipt(receipt))
-	}
-	return err
+	receipt, successors, err := handler.backend.CancelWithDependents(ctx, id)
+	log.RecordSuccessors(secret, successors)
+	return receipt, err
 }
 
 func (handler *handler) serveTipStatus(writer http.ResponseWriter, request *http.Request, _ url.Values) error {

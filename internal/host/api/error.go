@@ -27,6 +27,8 @@ var statusCodeByErrorCode = map[client.ErrorCode]int{
 	client.CodeBudgetExhausted:    http.StatusConflict,
 	client.CodeSecretInUse:        http.StatusConflict,
 	client.CodeTipRetracted:       http.StatusConflict,
+	client.CodeTipUnknown:         http.StatusConflict,
+	client.CodeConsentRequired:    http.StatusConflict,
 	client.CodeNotCancellable:     http.StatusConflict,
 	client.CodeBroadcastCancelled: http.StatusConflict,
 	client.CodeOutcomeUnknown:     http.StatusGone,

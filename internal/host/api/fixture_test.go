@@ -55,6 +55,10 @@ func (backend *fakeBackend) CancelBroadcast(context.Context, message.ID) (outbox
 	return backend.receipt, backend.err
 }
 
+func (backend *fakeBackend) CancelWithDependents(context.Context, message.ID) (outbox.Receipt, []outbox.Successor, error) {
+	return backend.receipt, nil, backend.err
+}
+
 func (*fakeBackend) GetConversationLog() *conversation.Log { return nil }
 
 func (backend *fakeBackend) GetStatus(context.Context) (Status, error) {

@@ -22,7 +22,10 @@ const transferTimeout = 30 * time.Second
 
 const receiptPathPrefix = "/v1/broadcasts/"
 
-var submissionParameterNames = []string{"channel", "new_channel", "expected_tag", "unlimited", "public", "last", "lookup", "timeout", "kind", "to", "signed", "last_revision", "linked_count"}
+var submissionParameterNames = []string{
+	"channel", "new_channel", "expected_tag", "unlimited", "public", "last", "lookup", "timeout", "accept_exposure",
+	"kind", "to", "signed", "last_revision", "linked_count", "tip_published",
+}
 
 // securityHeaders keep every response out of caches, frames and other origins.
 var securityHeaders = http.Header{

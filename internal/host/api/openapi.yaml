@@ -23,11 +23,13 @@ paths:
         - {name: last, in: query, schema: {type: boolean}, description: "This broadcast ends the channel, and tells its readers."}
         - {name: lookup, in: query, schema: {type: boolean}, description: "Store nothing. Answer as for a repeat, or with outcome_unknown if the node lacks the Idempotency-Key."}
         - {name: timeout, in: query, schema: {type: string}, description: "How long to wait for acceptance, from 0s to 1h. By default until the outcome is final."}
+        - {name: accept_exposure, in: query, schema: {type: boolean}, description: "The sender consents to being identified. Without it, a node with needs_consent refuses all but a public broadcast with consent_required."}
         - {name: kind, in: query, schema: {type: string, enum: [tip, question, answer, correction, retraction]}, description: "By default tip, the only kind with a channel. An answer, correction or retraction needs the secret of its tip."}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/Digest"}, description: "The ID of a question's tip, or of an answer's question."}
         - {name: signed, in: query, schema: {type: boolean}, description: "Show the recipient of a question this desk's name, as the operator has certified it."}
         - {name: last_revision, in: query, schema: {type: integer, minimum: 0}, description: "The highest revision of a receipt for the secret. A correction then supersedes those that the node lacks."}
         - {name: linked_count, in: query, schema: {type: integer, minimum: 0}, description: "That of the latest receipt for the secret. It keeps the leak budget beyond the node's retention."}
+        - {name: tip_published, in: query, schema: {type: boolean}, description: "The tip of this amendment has left its desk. Without it, a node that lacks the tip refuses a correction with tip_unknown, and sends a retraction without its reason."}
         - {name: Treecast-Secret, in: header, schema: {$ref: "#/components/schemas/Secret"}, description: "Makes a tip accept replies and amendments, and a question accept answers."}
         - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}, description: "Makes a repeat the same broadcast, until 2 minutes after acceptance."}
         - {name: Idempotency-Stamp, in: header, schema: {type: string}, description: "The idempotency_stamp of a status from before the first request. With it, no repeat is a second broadcast, however late."}
@@ -49,7 +51,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: cancelTip
-      summary: Cancel the pending tip that has a secret and no amendment, whichever token has submitted it
+      summary: Cancel the unsent tip that has a secret, its unsent amendments and the later tips of its channel, whichever token has submitted them
       parameters:
         - {name: Treecast-Secret, in: header, required: true, schema: {$ref: "#/components/schemas/Secret"}}
       responses:
@@ -488,7 +490,7 @@ components:
           type: string
           enum: [invalid_request, unauthorized, forbidden, missing_scope, revoked, not_found, method_not_allowed, channel_exhausted,
                  channel_exists, channel_changed, submission_expired, outcome_unknown, unknown_cursor, payload_too_large,
-                 busy, broadcast_failed, storage_failed, unavailable, budget_exhausted, secret_in_use, tip_retracted,
+                 busy, broadcast_failed, storage_failed, unavailable, budget_exhausted, secret_in_use, tip_retracted, tip_unknown, consent_required,
                  not_cancellable, broadcast_cancelled]
           description: >-
             By status. 400: invalid_request, also for an idempotency key of another broadcast. 401: unauthorized.
@@ -506,6 +508,18 @@ components:
         revision: {type: integer, minimum: 1, description: "Orders the corrections and retractions of one tip. Only the answer to a submission has it."}
         linked_count: {type: integer, minimum: 1, description: "The broadcasts that have spent the leak budget of the secret's tip. Only the answer to a submission has it."}
         is_tip_unknown: {type: boolean, description: "Present if the node has no tip with the secret of this answer or amendment, so that may be mistyped. Only the answer to a submission has it."}
+        needs_retraction: {type: boolean, description: "Present if a correction of the cancelled tip may be public. Only the answer to a cancellation by secret has it."}
+        successors:
+          type: array
+          description: The later tips of the channel, which are never delivered and can be submitted again. Only the answer to a cancellation by secret has it.
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, state, payload]
+            properties:
+              id: {$ref: "#/components/schemas/Digest"}
+              state: {type: string, enum: [cancelled, failed], description: It is failed if relays may have seen the tip.}
+              payload: {type: string, format: byte}
         has_spread: {type: boolean, description: "Present if gossip carries the pending broadcast, which then awaits only the directories."}
         tag: {$ref: "#/components/schemas/Digest"}
         sequence: {type: integer, minimum: 1}
@@ -626,6 +640,7 @@ components:
         burst_size: {type: integer, description: The attempts per burst.}
         broadcast_rate: {type: number, description: The network's broadcasts per second.}
         admission_probability: {type: number, description: The share of submissions that are admitted.}
+        needs_consent: {type: boolean, description: "An anonymous broadcast needs accept_exposure, because of the warning network_too_small, too_few_relays or uptime_too_low. It is false if the operator has set not_anonymous."}
         pending_count: {type: integer, description: Always 0 for a named token.}
         scopes: {$ref: "#/components/schemas/Scopes"}
         chain:

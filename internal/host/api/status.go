@@ -52,6 +52,7 @@ func convertStatus(status Status) client.Status {
 		IsReady:              status.IsReady && status.StoreError == nil,
 		IsCatchingUp:         status.IsCatchingUp,
 		Warnings:             []client.Warning{},
+		NeedsConsent:         status.NeedsConsent,
 		Index:                uint32(status.Self),
 		IsRelay:              status.IsRelay,
 		MemberCount:          status.MemberCount,

@@ -18,6 +18,15 @@ type TipSecretFlag struct {
 	SecretFile string `required:"" placeholder:"FILE" help:"The file that \"send --secret-file\" has written."`
 }
 
+// TipPublishedFlag is part of each command that amends a tip.
+type TipPublishedFlag struct {
+	TipPublished bool `help:"Publish the text although this desk lacks the tip, which you know to be public. Otherwise a correction is refused, and a retraction has no reason."`
+}
+
+func (flag TipPublishedFlag) newAmendment(kind client.Kind, file secretFile) client.Submission {
+	return client.Submission{Kind: kind, IsTipPublished: flag.TipPublished || file.isPublished}
+}
+
 func (flag TipSecretFlag) readTipFile() (secretFile, error) {
 	file, err := readSecretFile(flag.SecretFile)
 	if err == nil && file.isForQuestion {
@@ -79,6 +88,7 @@ func (command *answerCommand) Run() error {
 type correctCommand struct {
 	BroadcastFlags
 	TipSecretFlag
+	TipPublishedFlag
 	Text *string `arg:"" optional:"" help:"The correction, 1 to 3,840 bytes. Default: standard input."`
 }
 
@@ -87,12 +97,13 @@ func (command *correctCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return command.broadcastAsAuthor(file, command.Text, client.Submission{Kind: client.KindCorrection})
+	return command.broadcastAsAuthor(file, command.Text, command.newAmendment(client.KindCorrection, file))
 }
 
 type retractCommand struct {
 	BroadcastFlags
 	TipSecretFlag
+	TipPublishedFlag
 	Text *string `arg:"" optional:"" help:"The reason, up to 3,840 bytes, or - for standard input."`
 }
 
@@ -119,8 +130,12 @@ func (command *retractCommand) Run() error {
 		}
 		return receipt, err
 	})
+	for _, successor := range receipt.Successors {
+		printRisk(fmt.Sprintf("the later tip %s of the channel needs this one, and is %s too; send its text again if it should be published:  %s",
+			successor.ID, successor.State, escapePayload(successor.Payload)))
+	}
 	switch code := client.GetErrorCode(err); {
-	case err == nil && file.lastRevision == 0 && !file.namesOtherTip(receipt.ID):
+	case err == nil && file.lastRevision == 0 && !receipt.NeedsRetraction && !file.namesOtherTip(receipt.ID):
 		if file.countPossibleCopies() > 1 { // No other copy may exist, and the reason would then be published without its tip.
 			file.isCancelled, command.Text = true, nil
 			file.appendAttemptLine(omittedReasonLabel)
@@ -136,9 +151,9 @@ func (command *retractCommand) Run() error {
 	case code != client.CodeNotFound && code != client.CodeNotCancellable:
 		return err // The tip may be cancelled, and a retraction would then publish its reason without it.
 	case strings.HasSuffix(err.Error(), "cancel those first"):
-		printRisk(fmt.Sprintf("the tip may not have left this desk, but will be published with its retraction unless you cancel that too: %v", err))
+		return fmt.Errorf("the tip has not left this desk, and the secret in %s is not its own; look for a mistyped digit: %w", file.path, err)
 	}
-	return command.broadcastAsAuthor(file, command.Text, client.Submission{Kind: client.KindRetraction})
+	return command.broadcastAsAuthor(file, command.Text, command.newAmendment(client.KindRetraction, file))
 }
 
 type cancelCommand struct {

@@ -128,6 +128,9 @@ func (command *devnetCommand) openNetwork() (*devnet.Network, error) {
 		checkResumeFlag("--retention-age", command.RetentionAge, network.Nodes[0].Config.RetentionAge),
 		checkResumeFlag("--retention-size", command.RetentionSize, byteSize(network.Nodes[0].Config.RetentionBytes)),
 	)
+	if err == nil {
+		err = network.DeclareNotAnonymous()
+	}
 	if err != nil {
 		network.Close()
 		return nil, fmt.Errorf("resume %s: %w", command.DataDir, err)

@@ -64,6 +64,7 @@ func (command *initCommand) Run(state *operator.Operator) error {
   3. Start "treecast operator serve", and leave it running.
   4. Invite desks with "treecast operator invite". The network starts once three of them relay.
   5. Then name 4 or 6 relays with "treecast operator directories appoint". Until then, no tip is accepted while this host is down.
+Below 1,000 desks the network cannot hide a sender, so each tip needs its sender's consent. In a test network, waive that with "treecast operator set not_anonymous=1".
 `, state.GetOperatorKeyFile(), network.Addresses.Directory, network.Addresses.Join)
 	return nil
 }

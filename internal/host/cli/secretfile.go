@@ -32,6 +32,8 @@ const (
 	// retractedLabel is a line of the file of a tip that is retracted or cancelled. The secret's checksum follows it,
 	// because a retraction with a mistyped secret says nothing about the tip once that is repaired.
 	retractedLabel = "tip_status retracted"
+	// publishedLabel is a line of the file of a tip that the network has delivered.
+	publishedLabel = "tip_status published"
 )
 
 var secretFileItem = regexp.MustCompile(`(` + secretPattern.String() + `)\b|tip_id ([0-9a-f]{64})|(linked_count|last_revision) ([0-9]{1,9})|secret_checksum ([0-9a-fA-F]{8})`)
@@ -47,6 +49,7 @@ type secretFile struct {
 	lastRevision  int
 	isForQuestion bool
 	isRetracted   bool
+	isPublished   bool
 	// isRemovable: this process has created the file, and no repeat of its command can use it.
 	isRemovable bool
 	// keyLine identifies this command, unless its key is random. isRepeatCounted: the file's latest counts are those of its earlier attempt.
@@ -79,6 +82,7 @@ func parseSecretFile(content []byte) (file secretFile, err error) {
 		}
 	}
 	file.isForQuestion = file.tipID == "" && bytes.Contains(content, []byte(questionLabel))
+	file.isPublished = bytes.Contains(content, []byte(publishedLabel))
 	for _, line := range retractedLine.FindAllSubmatch(content, -1) {
 		file.isRetracted = file.isRetracted || line[1] == nil || string(line[1]) == computeChecksum(file.secret)
 	}
@@ -249,6 +253,16 @@ func (file secretFile) recordRetraction() {
 	}
 	if err := file.appendLines("\n" + retractedLabel + " " + computeChecksum(file.secret) + "\n"); err != nil {
 		printRisk(fmt.Sprintf("the secret's file does not record the retraction: %v", err))
+	}
+}
+
+// recordPublication lets later commands amend the tip at a desk that lacks it.
+func (file secretFile) recordPublication() {
+	if file.path == "" || file.isPublished {
+		return
+	}
+	if err := file.appendLines("\n" + publishedLabel + "\n"); err != nil {
+		printRisk(fmt.Sprintf("the secret's file does not record the publication: %v", err))
 	}
 }
 

@@ -302,17 +302,23 @@ func TestRepeatOfSendPublishesNoCancelledTip(t *testing.T) {
 	}
 }
 
-func TestRetractPublishesNoReasonOfATipThatWasCancelledBeforeARestart(t *testing.T) {
-	query, path := startUndecidedNode(t, "0123456789abcdef"), filepath.Join(t.TempDir(), "secret")
-	if _, err := createSecretFile(path, "linked_count 1\ntip_id "+strings.Repeat("a", 64), false); err != nil { // "cancel ID" leaves it unchanged.
-		t.Fatal(err)
+func TestAmendmentAssertsThePublicationOnlyByTheFlagOrTheFile(t *testing.T) {
+	query := startUndecidedNode(t, "0123456789abcdef")
+	for _, command := range []string{"correct", "retract"} {
+		for _, test := range []struct {
+			line, flag string
+			isExpected bool
+		}{{"", "--json", false}, {"", "--tip-published", true}, {publishedLabel, "--json", true}} {
+			path := filepath.Join(t.TempDir(), "secret")
+			if _, err := createSecretFile(path, "linked_count 1\ntip_id "+strings.Repeat("a", 64)+"\n"+test.line, false); err != nil {
+				t.Fatal(err)
+			}
+			Run([]string{command, test.flag, "--secret-file", path, "a text"})
+			if sent := query.Swap("").(string); sent == "" || strings.Contains(sent, "tip_published=true") != test.isExpected {
+				t.Errorf("%s with %+v has sent the query %q", command, test, sent)
+			}
+		}
 	}
-	Run([]string{"retract", "--secret-file", path, "a reason"})
-	var violation error
-	if query.Load() != nil {
-		violation = errors.New("the reason is submitted to a desk that has no record of the tip")
-	}
-	knownbug.ExpectFailure(t, "restart-publishes-reason-of-cancelled-tip", violation)
 }
 
 func TestRetractSendsNothingAfterAnUnansweredCancellationOfAnUnknownTip(t *testing.T) {

@@ -28,7 +28,8 @@ type BroadcastFlags struct {
 	ConfigFlag
 	IdempotencyKey *singleValue  `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
-	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, text that is not UTF-8, a file's name or a network that cannot hide a sender."`
+	AcceptExposure bool          `help:"Send although this desk could be identified as the sender, because the network is too small or the desk is new or usually off."`
+	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, text that is not UTF-8, a file's name or a desk that cannot hide a sender."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 }
 
@@ -105,6 +106,7 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	waitCtx, cancelWait := context.WithTimeout(ctx, command.Timeout)
 	defer cancelWait()
 
+	submission.AcceptsExposure = command.AcceptExposure
 	if submission.Secret = file.secret; command.IdempotencyKey != nil {
 		submission.IdempotencyKey = string(*command.IdempotencyKey)
 	}
@@ -123,10 +125,13 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	if file.recordOutcome(submission, receipt, err); isEnded && client.GetErrorCode(err) == client.CodeOutcomeUnknown {
 		return &client.Error{Code: client.CodeTipRetracted, Message: file.path + " records that the tip is retracted or cancelled"}
 	} else if err != nil {
-		return err
+		return addAdvice(err)
 	}
 	if receipt.IsTipUnknown && !file.isCancelled {
 		printRisk(fmt.Sprintf("this desk has no tip with the secret in %s; if that is mistyped, the %s has no effect", file.path, submission.Kind))
+	}
+	if receipt.IsTipUnknown && submission.Kind == client.KindRetraction && !submission.IsTipPublished && len(submission.Payload) > 0 {
+		printRisk("the reason is not sent, because the tip may never have left its desk")
 	}
 	if receipt.Sequence > 1 {
 		printRisk(fmt.Sprintf("the channel %q is in use, so readers can link this broadcast to its %d earlier ones; "+
@@ -135,8 +140,11 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	if receipt, err = nodeClient.WaitUntilFinal(waitCtx, receipt); err != nil {
 		return err
 	}
-	if submission.Kind == client.KindRetraction && (receipt.State == client.StateAccepted || receipt.State == client.StateListed) {
+	switch isDelivered := receipt.State == client.StateAccepted || receipt.State == client.StateListed; {
+	case isDelivered && submission.Kind == client.KindRetraction:
 		file.recordRetraction()
+	case isDelivered && submission.Kind == "":
+		file.recordPublication()
 	}
 	command.printReceipt(submission, receipt)
 	switch receipt.State {
@@ -157,6 +165,18 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	}
 }
 
+// addAdvice names the flag that overrides a refusal. It leaves an error unchanged after which an earlier request may be stored.
+func addAdvice(err error) error {
+	switch code := client.GetErrorCode(err); {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+	case code == client.CodeConsentRequired:
+		return fmt.Errorf("%w\nNothing was sent. To accept that risk, repeat the command with --accept-exposure", err)
+	case code == client.CodeTipUnknown:
+		return fmt.Errorf("%w\nNothing was sent. If the tip is public, repeat the command with --tip-published", err)
+	}
+	return err
+}
+
 // printDeferral explains a wait that is deliberate, so that the user does not send the tip again.
 func printDeferral(ctx context.Context, nodeClient *client.Client) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -174,8 +194,10 @@ func (command *BroadcastFlags) storeSubmission(ctx context.Context, nodeClient *
 		if err != nil {
 			return client.Receipt{}, err
 		}
-		for _, code := range []string{client.WarningNetworkTooSmall, client.WarningTooFewRelays} {
-			if warning, exists := status.FindWarning(code); exists {
+		// The node's refusal names the same causes.
+		isRefused := status.NeedsConsent && !submission.AcceptsExposure && !submission.IsPublic
+		for _, warning := range status.Warnings {
+			if warning.IsExposure() && !isRefused && (!submission.IsPublic || warning.Code != client.WarningUptimeTooLow) {
 				risks = slices.Insert(risks, 0, warning.Message)
 			}
 		}

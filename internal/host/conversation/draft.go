@@ -14,6 +14,9 @@ import (
 	"treecast/internal/host/store"
 )
 
+// DefaultRetractionText keeps every payload non-empty, and explains a retraction to a client that ignores its kind.
+const DefaultRetractionText = "The sender has retracted a tip."
+
 func newError(code client.ErrorCode, format string, arguments ...any) error {
 	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
@@ -23,11 +26,12 @@ type Request struct {
 	Kind client.Kind
 	Text []byte
 	// Secret may be nil in a question.
-	Secret       *Secret
-	To           message.ID
-	IsSigned     bool
-	LinkedCount  int
-	LastRevision int
+	Secret         *Secret
+	To             message.ID
+	IsSigned       bool
+	LinkedCount    int
+	LastRevision   int
+	IsTipPublished bool
 }
 
 // Draft is a Request with all that its frame needs from the disk.
@@ -178,6 +182,9 @@ func (draft *Draft) addressAnswer() error {
 // encodePayload runs in the core, and so does no I/O.
 func (draft *Draft) encodePayload(channel outbox.Channel) (payload []byte, err error) {
 	f, messageKey := frame{content: draft.Text}, deriveMessageKey(channel)
+	if draft.Kind == client.KindRetraction && draft.mayLackTip() {
+		f.content = []byte(DefaultRetractionText)
+	}
 	author := drawSecret()
 	if draft.Kind.IsReply() {
 		if draft.IsSigned {

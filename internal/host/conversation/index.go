@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"treecast/client"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/recent"
@@ -76,7 +77,8 @@ type index struct {
 	recentRanks  recent.Map[authorKey, rank]
 	reservations map[reservationKey]*reservation
 	// cancelledTips answers the repeat of a cancellation, even after the outbox has erased the receipt.
-	cancelledTips recent.Map[authorKey, outbox.Receipt]
+	cancelledTips       recent.Map[authorKey, outbox.Receipt]
+	cancelledSuccessors recent.Map[authorKey, []client.Successor]
 	// lastEncoded is the reservation that awaits HandleSubmission.
 	lastEncoded *reservation
 	// end follows the last indexed position.
@@ -88,7 +90,8 @@ func newIndex(table *store.FrameTable) index {
 	return index{
 		table: table, frames: positionSet{}, sealed: positionSet{}, unreadable: positionSet{}, reservations: map[reservationKey]*reservation{},
 		recentMarkers: recent.Map[marker, struct{}]{Capacity: recentFrameCount}, recentRanks: recent.Map[authorKey, rank]{Capacity: recentFrameCount},
-		cancelledTips: recent.Map[authorKey, outbox.Receipt]{Capacity: recentFrameCount},
+		cancelledTips:       recent.Map[authorKey, outbox.Receipt]{Capacity: recentFrameCount},
+		cancelledSuccessors: recent.Map[authorKey, []client.Successor]{Capacity: maxCancellationCount},
 	}
 }
 

@@ -1,10 +1,8 @@
 package conversation
 
 import (
-	"context"
 	"maps"
 
-	"treecast/client"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
@@ -71,41 +69,6 @@ func (log *Log) listPendingFrames(author authorKey) (ids []message.ID) {
 		}
 	}
 	return ids
-}
-
-// FindCancellationTarget returns the ID of the tip with secret that this node is sending or has cancelled. It refuses
-// one that has an amendment, which needs the tip and a retraction.
-func (log *Log) FindCancellationTarget(secret Secret) (message.ID, error) {
-	author := secret.deriveAuthor()
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	cancelled, exists := log.index.cancelledTips.Get(author)
-	id := cancelled.ID
-	if reserved := log.index.reservations[reservationKey{kind: frameTip, author: author}]; reserved != nil {
-		id, exists = reserved.id, true
-	}
-	logged, _ := log.index.recentRanks.Get(author)
-	switch kind := log.index.getRecentRank(author).kind; {
-	case !exists:
-		return id, newError(client.CodeNotFound, "this node is sending no tip with this secret")
-	case logged == rank{} && kind == frameCorrection:
-		return id, newError(client.CodeNotCancellable, "its later corrections would then be sent without it; cancel those first")
-	case logged != rank{} || kind == frameRetraction:
-		return id, newError(client.CodeNotCancellable, "the tip with this secret is delivered, or has a correction or a retraction")
-	}
-	return id, nil
-}
-
-// FindCancelledTip returns the receipt of the tip with secret if this process has cancelled it, and the desk has no other copy.
-func (log *Log) FindCancelledTip(ctx context.Context, secret Secret) (outbox.Receipt, bool) {
-	log.mutex.Lock()
-	receipt, isCancelled := log.index.cancelledTips.Get(secret.deriveAuthor())
-	log.mutex.Unlock()
-	if !isCancelled {
-		return receipt, false
-	}
-	found, err := log.readBudget(ctx, secret)
-	return receipt, err == nil && found.channelLength == 0
 }
 
 // newRecentMarkerTest returns the markerTest for the core.

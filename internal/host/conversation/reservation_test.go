@@ -2,7 +2,6 @@ package conversation
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -107,7 +106,7 @@ func TestMarkersDoNotRepeat(t *testing.T) {
 
 func TestRevisionShowsNeitherAMissingTipNorAnswers(t *testing.T) {
 	secret := drawSecret()
-	signed := newFixture(t).signRequest(Request{Kind: client.KindCorrection, Secret: &secret, LinkedCount: 3})
+	signed := newFixture(t).signRequest(Request{Kind: client.KindCorrection, Secret: &secret, LinkedCount: 3, IsTipPublished: true})
 	if revision := parseFrame(signed).linked.Revision; revision != 1 {
 		t.Errorf("the first correction has the revision %d", revision)
 	}
@@ -192,7 +191,7 @@ func TestRestartRestoresWhatAPendingAmendmentAwaits(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret(t *testing.T) {
+func TestOnlyAnUndeliveredTipIsCancelledByItsSecret(t *testing.T) {
 	f, secret := newFixture(t), drawSecret()
 	checkTarget := func(step string, expectedID message.ID, expectedCode client.ErrorCode) {
 		t.Helper()
@@ -203,12 +202,15 @@ func TestOnlyAnUndeliveredTipWithoutAnAmendmentIsCancelledByItsSecret(t *testing
 	checkTarget("without a tip", message.ID{}, client.CodeNotFound)
 	tip := f.submitRequest(Request{Kind: client.KindTip, Secret: &secret})
 	correction := f.submitRequest(Request{Kind: client.KindCorrection, Secret: &secret})
-	checkTarget("with a pending correction", message.ID{}, client.CodeNotCancellable)
-	if _, err := f.FindCancellationTarget(secret); !strings.HasSuffix(err.Error(), "cancel those first") {
-		t.Errorf("the refusal is %q; expected the suffix at which clients warn", err)
+	checkTarget("with a pending correction", tip.ID(), "")
+	var receipt client.Receipt
+	if f.CompleteCancellation(secret, &receipt); !receipt.NeedsRetraction {
+		t.Error("a tip whose correction is not cancelled needs no retraction")
 	}
 	f.HandleReceipt(outbox.Receipt{ID: correction.ID(), State: outbox.StateCancelled})
-	checkTarget("with a cancelled correction", tip.ID(), "")
+	if f.CompleteCancellation(secret, &receipt); receipt.NeedsRetraction {
+		t.Error("a tip whose correction is cancelled needs a retraction")
+	}
 	f.HandleReceipt(outbox.Receipt{ID: tip.ID(), State: outbox.StateCancelled})
 	checkTarget("in a repeat", tip.ID(), "")
 	f.appendMessages(f.signFrame(secret, frameTip, 0, 9))

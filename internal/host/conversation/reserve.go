@@ -53,6 +53,12 @@ func (r rank) getCorrectionRevision() uint32 {
 	return r.revision
 }
 
+// mayLackTip reports whether an amendment could be public without its tip. A cancellation leaves no trace on the
+// disk, so the text of an amendment needs evidence for its tip: this node's record of it, or the sender's assertion.
+func (draft *Draft) mayLackTip() bool {
+	return draft.budget.channelLength == 0 && !draft.IsTipPublished
+}
+
 func (draft *Draft) checkBudget(linkedCount int, isRetracted bool) error {
 	_, isCancelled := draft.log.index.cancelledTips.Get(draft.Secret.deriveAuthor())
 	switch {
@@ -65,6 +71,9 @@ func (draft *Draft) checkBudget(linkedCount int, isRetracted bool) error {
 	case linkedCount == 0 || draft.budget.isArchived && draft.LinkedCount == 0:
 		return newError(client.CodeNotFound, "this node stores no tip with this secret, and linked_count is absent, so its leak budget is unknown; "+
 			"only a retraction can be sent")
+	case draft.Kind == client.KindCorrection && draft.mayLackTip():
+		return newError(client.CodeTipUnknown, "this node has no tip with this secret, so the tip may be cancelled or still wait at another desk; "+
+			"the correction would publish text about it")
 	case linkedCount >= draft.limit && draft.budget.channelKind != channelUnlimited:
 		return newError(client.CodeBudgetExhausted, "%d broadcasts are linked to the tip, and more than %d would endanger its sender; "+
 			"only a retraction can be sent", linkedCount, draft.limit)

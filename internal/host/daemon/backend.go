@@ -39,6 +39,9 @@ type backend struct {
 	getKeyWarnings        func() []node.Warning
 	// listCauses returns why a node with this status cannot work.
 	listCauses func(node.Status) []node.Warning
+	// readCoreStatus and checkExposure are those of the daemon.
+	readCoreStatus func(clock.Local) node.Status
+	checkExposure  func(clock.Local) error
 	// recordReport gets each receipt that is returned to a client.
 	recordReport func(outbox.Receipt)
 	// editWarnings is Options.EditWarnings.
@@ -156,7 +159,8 @@ func (backend *backend) GetReceipt(_ context.Context, id message.ID) (receipt ou
 // GetStatus implements api.Backend.
 func (backend *backend) GetStatus(context.Context) (status api.Status, err error) {
 	err = backend.callCore(func(now clock.Local) error {
-		status.Status = backend.driver.core.GetStatus(now)
+		status.Status = backend.readCoreStatus(now)
+		status.NeedsConsent = backend.checkExposure(now) != nil
 		status.SetWallTime(clock.Local(time.Now().UnixNano()))
 		status.Counters[counter.RosterRefused] += backend.getInvalidRosterCount()
 		status.Warnings = slices.Concat(backend.listCauses(status.Status), status.Warnings, backend.getKeyWarnings())

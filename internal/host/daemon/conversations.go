@@ -19,11 +19,25 @@ const cancellationTimeout = 10 * time.Second
 func (backend *backend) GetConversationLog() *conversation.Log { return backend.conversationLog }
 
 // CancelBroadcast implements api.Backend.
-func (backend *backend) CancelBroadcast(ctx context.Context, id message.ID) (receipt outbox.Receipt, err error) {
+func (backend *backend) CancelBroadcast(ctx context.Context, id message.ID) (outbox.Receipt, error) {
+	return backend.storeCancellation(ctx, id, func() error { return backend.driver.core.CancelBroadcast(id) })
+}
+
+// CancelWithDependents implements api.Backend.
+func (backend *backend) CancelWithDependents(ctx context.Context, id message.ID) (receipt outbox.Receipt, successors []outbox.Successor, err error) {
+	receipt, err = backend.storeCancellation(ctx, id, func() (err error) {
+		successors, err = backend.driver.core.CancelWithDependents(id)
+		return err
+	})
+	return receipt, successors, err
+}
+
+// storeCancellation calls cancelInCore, and waits until the cancellation of id is durable.
+func (backend *backend) storeCancellation(ctx context.Context, id message.ID, cancelInCore func() error) (receipt outbox.Receipt, err error) {
 	driver := backend.driver
 	var updates chan outbox.Receipt
 	if err := backend.callCore(func(clock.Local) (err error) {
-		if err = driver.core.CancelBroadcast(id); err == nil {
+		if err = cancelInCore(); err == nil {
 			receipt, _ = driver.core.GetReceipt(id)
 			updates = driver.watchers.add(id)
 		}

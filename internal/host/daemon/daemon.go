@@ -140,6 +140,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		cancel()
 	})
 	daemon.earlierRuns = listEarlierRuns(nodeConfig.Outbox.Runs)
+	daemon.uptimeFile = openUptimeFile(mainKeyFile+uptimeFileSuffix, daemon.earlierRuns, core.GetStatus(local.readTime()).Chain.Head, daemon.logger)
 	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.writeOutbox)
 	daemon.updater = member.newRosterUpdater(daemon.driver, daemon.rotator, daemon.logger)
 	daemon.updater.fileChanges = options.RosterFileChanges
@@ -175,6 +176,7 @@ type daemon struct {
 	updater          *rosterUpdater
 	outboxWriter     *outboxWriter
 	headerFile       *headerFile
+	uptimeFile       *uptimeFile
 	earlierRuns      []outbox.Run
 	rotator          *keyRotator
 	diagnoser        *diagnosis.Diagnoser
@@ -203,6 +205,8 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		listCauses:      daemon.diagnoser.ListWarnings,
 		editWarnings:    daemon.editWarnings,
 		earlierRuns:     daemon.earlierRuns,
+		readCoreStatus:  daemon.readCoreStatus,
+		checkExposure:   daemon.checkExposure,
 		conversationLog: daemon.conversationLog,
 		rewriteOutbox:   daemon.outboxWriter.requestRewrite,
 	}
@@ -222,6 +226,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopOutboxWriter := startWorker(daemon.outboxWriter.run)
 	stopHeaderWriter := startWorker(func(ctx context.Context) { daemon.headerFile.writeQueued(ctx, daemon.driver.mixedHeaders) })
 	defer stopHeaderWriter() // after the erasure, which must not wait for it
+	defer startWorker(func(ctx context.Context) { daemon.uptimeFile.run(ctx, backend.getCoreStatus) })()
 	defer startWorker(daemon.conversationLog.Follow)()
 	handler := api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog)
 	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiToken, handler, daemon.logger, fail)

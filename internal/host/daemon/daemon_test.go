@@ -44,7 +44,7 @@ func writeNetwork(t *testing.T, memberCount int) []config.Node {
 	configs := make([]config.Node, memberCount)
 	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
 		parameters.RoundMs, parameters.SlotMs, parameters.BranchSlotMs, parameters.GuardMs = 500, 200, 0, 120
-		parameters.RetryDelayMs = 1000
+		parameters.RetryDelayMs, parameters.NotAnonymous = 1000, 1
 		for index := range members {
 			seed := [keys.Size]byte{byte(index)}
 			members[index].Keys, members[index].Address = keys.NewMemberPrivate(seed).Public(), addresses[index]

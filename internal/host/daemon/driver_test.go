@@ -115,8 +115,10 @@ func startBackend(t *testing.T, writeErr error) (context.Context, *backend, *scr
 	})
 	go writer.run(ctx)
 	synctest.Wait()
-	return ctx, &backend{driver: driver, recordReport: writer.recordReport, fail: fail}, core
+	return ctx, &backend{driver: driver, recordReport: writer.recordReport, fail: fail, checkExposure: findNoExposure}, core
 }
+
+func findNoExposure(clock.Local) error { return nil }
 
 var submission = outbox.Submission{Payload: []byte("payload")}
 

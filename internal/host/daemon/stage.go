@@ -63,6 +63,9 @@ func (backend *backend) stageSubmission(
 		}
 		isLookup := submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
 		submission.IsLookup = isLookup || !isTimeConfirmed
+		if !submission.IsLookup && !submission.IsPublic && !submission.AcceptsExposure {
+			submission.Refusal = backend.checkExposure(now)
+		}
 		receipt, err = driver.core.Submit(now, submission)
 		if submission.EncodePayload != nil {
 			backend.conversationLog.HandleSubmission(receipt, err)

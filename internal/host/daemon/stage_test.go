@@ -50,7 +50,7 @@ func TestRevocationEndsASubmissionThatAwaitsTheStart(t *testing.T) {
 	}
 	defer func() { _ = log.Close() }()
 	core := &unreadyCore{scriptedCore: scriptedCore{nextTick: clock.Never}}
-	handler := api.NewHandler(apiToken, t.TempDir(), backendWithoutStatus{&backend{driver: newDriver(core, &recordingNetwork{}, newFakeClock())}}, log)
+	handler := api.NewHandler(apiToken, t.TempDir(), backendWithoutStatus{&backend{driver: newDriver(core, &recordingNetwork{}, newFakeClock()), checkExposure: findNoExposure}}, log)
 	sendRequest := func(method, target, token string) *httptest.ResponseRecorder {
 		request, response := httptest.NewRequest(method, "http://127.0.0.1"+target, strings.NewReader("tip")), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+token)

@@ -53,6 +53,8 @@ type Spec struct {
 	// Directories are the members of the first epoch. If it is nil, ChooseDirectories selects DirectoryCount.
 	Directories    []roster.Index
 	DirectoryCount int
+	// NeedsConsent leaves out the parameter not_anonymous, as the first roster of an operator does.
+	NeedsConsent bool
 	// EditRoster, if not nil, may change the default parameters and each member's
 	// address, domain and relay flag before the roster is signed.
 	EditRoster func(*roster.Parameters, []roster.Member)
@@ -183,9 +185,11 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 	}
 	derivePublicKeys(memberSeeds, members)
 	parameters := roster.NewDefaultParameters(spec.NodeCount)
-	parameters.NotAnonymous = 1 // Whoever has the directory or the shared seed has every member's key.
 	if spec.EditRoster != nil {
 		spec.EditRoster(&parameters, members)
+	}
+	if !spec.NeedsConsent {
+		parameters.NotAnonymous = 1 // Whoever has the directory or the shared seed has every member's key.
 	}
 	configs := buildConfigs(spec, endpoints, operator.Public())
 	limitHistory(&parameters, configs)

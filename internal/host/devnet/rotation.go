@@ -66,14 +66,34 @@ func (network *Network) publishOffers(queue *rotation.Queue, now time.Time) erro
 	if batch == nil {
 		return nil
 	}
-	members := make([]roster.Member, newest.MemberCount())
-	for index := range roster.Index(len(members)) {
-		members[index] = newest.Member(index)
-		batch.Apply(index, &members[index].Keys.Onion)
+	activationRound := getRound(baseActivationDelay+time.Duration(newest.MemberCount())*activationDelayPerNode) + 1
+	return network.publishRoster(newest, activationRound, func(_ *roster.Parameters, members []roster.Member) {
+		for index := range members {
+			batch.Apply(roster.Index(index), &members[index].Keys.Onion)
+		}
+	})
+}
+
+// DeclareNotAnonymous adds the parameter not_anonymous to a stopped network that an earlier release has generated.
+func (network *Network) DeclareNotAnonymous() error {
+	newest, err := network.ReadRoster()
+	if err != nil || newest.Parameters.NotAnonymous != 0 {
+		return err
 	}
-	header := newest.Header
-	header.Serial, header.Seed = header.Serial+1, drawRandomSeed()
-	header.ActivationRound = getRound(baseActivationDelay+time.Duration(len(members))*activationDelayPerNode) + 1
+	presentRound := schedule.NewTimetable(newest.Parameters).GetRound(clock.Network(time.Now().UnixNano()))
+	return network.publishRoster(newest, max(presentRound, newest.ActivationRound+1), func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.NotAnonymous = 1
+	})
+}
+
+// publishRoster writes the successor of newest, with the changes of edit.
+func (network *Network) publishRoster(newest *roster.Roster, activationRound uint64, edit func(*roster.Parameters, []roster.Member)) error {
+	header, members := newest.Header, make([]roster.Member, newest.MemberCount())
+	for index := range members {
+		members[index] = newest.Member(roster.Index(index))
+	}
+	header.Serial, header.Seed, header.ActivationRound = header.Serial+1, drawRandomSeed(), activationRound
+	edit(&header.Parameters, members)
 	operator, err := network.readOperatorKey()
 	if err != nil {
 		return err

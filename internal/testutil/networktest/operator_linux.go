@@ -56,6 +56,9 @@ func (network *Network) startOperator(serveFlags ...string) {
 	network.Operator, node.Port = node, network.TakePort()
 	network.TakePort()
 	node.Run("operator", "init", "--address", getPeerAddress(node.Port).String())
+	if node.Program == PresentProgram { // An earlier release lacks the parameter.
+		node.Run("operator", "set", "not_anonymous=1")
+	}
 	node.Connect(".treecast-operator/directory/node.toml")
 	network.CheckNoError(os.Link(filepath.Join(network.GetStateDirectory(), operatorKeyName), filepath.Join(network.directory, operatorKeyName)))
 	network.LaunchService()

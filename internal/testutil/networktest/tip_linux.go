@@ -45,6 +45,7 @@ type Tips []*Tip
 func (node *Node) Submit(submission client.Submission) *Tip {
 	network := node.Network
 	submission.IdempotencyKey = rand.Text()
+	submission.AcceptsExposure = node.Program == PresentProgram // The roster of an upgraded network lacks not_anonymous.
 	marker := rand.Text()
 	submission.Payload = append([]byte(marker), submission.Payload[min(len(marker), len(submission.Payload)):]...)
 	tip := &Tip{Sender: node, submission: submission, submittedAt: time.Now()}

@@ -120,6 +120,20 @@ function showCounts(container, secret, { linkedCount, lastRevision }) {
   container.prepend(element);
 }
 
+const describeSuccessors = ({ successors }) => (successors
+  ? ` Its channel has ended, with ${formatCount(successors.length, 'later tip')}. Close this form to see the text that was not delivered.` : '');
+
+// Shows the text of a tip that has ended with an earlier one of its channel. This may be its only copy.
+function showSuccessor(successor) {
+  document.querySelector(`.successor[data-id="${successor.id}"]`)?.remove();
+  const item = createElement('li', { className: 'successor' },
+    createElement('strong', {}, 'Not delivered. '), 'This tip needed the earlier one that you retracted. Send it again if it should be published.',
+    createElement('blockquote', { className: 'tip-text' }, ...createPayloadNodes(successor)),
+    createElement('button', { type: 'button', onclick: (event) => isAimedClick(event) && item.remove() }, 'Dismiss'));
+  item.dataset.id = successor.id;
+  getElement('outcomes').prepend(item);
+}
+
 function findTextObstacle(field, kind) {
   if (!field.value.trim() && kind !== 'retraction') return 'The text is empty.';
   return encodeText(field.value).length > getMaxSize(field) ? 'The text is too long.' : findDisclosure(field.value);
@@ -134,28 +148,31 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     if (field.value || !outcome.querySelector('.submission')) showOutcome(outcome, `Not sent. ${obstacle}`);
     return false;
   }
-  const text = field.value;
+  const [text, isWarned] = [field.value, Boolean(getElement('secret').dataset.isWarned)];
   const { setState, isInDialog } = trackSubmission(dialog, query.kind, text);
   controls.disabled = true;
   setState('saving', 'Saving. Keep this page open.');
   outcome.scrollIntoView({ block: 'nearest' });
-  let receipt, submission, known, cancelledID, hasSuccessors, wasUnanswered, omitsReason;
+  let receipt, submission, known, cancelled, wasUnanswered, omitsReason, isTipPublished;
   try {
     known = counts && await mergeCounts(secret, counts);
     // A retraction would publish a tip that has not left. Only a correction or a copy, which another desk may have sent, still needs it.
-    if (query.kind === 'retraction') ({ cancelledID, hasSuccessors, wasUnanswered } = await cancelUnsentTip(secret));
+    if (query.kind === 'retraction') ({ cancelled, wasUnanswered } = await cancelUnsentTip(secret));
+    cancelled?.successors?.forEach(showSuccessor);
     // A copy that is only possible gets a retraction without the reason, which would otherwise be published without its tip.
-    omitsReason = cancelledID && !known.lastRevision && counts.tipIDs.every((tipID) => tipID === cancelledID);
+    omitsReason = cancelled && !known.lastRevision && !cancelled.needs_retraction && counts.tipIDs.every((tipID) => tipID === cancelled.id);
     if (omitsReason && !counts.mayHaveCopies) {
-      setState('cancelled', 'The tip had not left this desk, and is erased. Neither it nor the retraction is sent.');
+      setState('cancelled', `The tip had not left this desk, and is erased. Neither it nor the retraction is sent.${describeSuccessors(cancelled)}`);
       if (isInDialog()) clearField(id);
       return false;
     }
-    if (mustCheckSecret && !cancelledID && !hasSuccessors && !await checkSecret(secret, query.kind, wasUnanswered)) {
+    // Sending again after the warning of checkSecret asserts that the tip is public.
+    isTipPublished = mustCheckSecret && (counts.isPublished || (isWarned && !cancelled));
+    if (mustCheckSecret && !cancelled && !await checkSecret(secret, query.kind, wasUnanswered)) {
       setState('refused', 'Not sent. This computer has no tip with this secret. The tip may be cancelled, or the secret may be mistyped or that of a question. If the tip has been published, send again.');
       return false;
     }
-    submission = new Submission(omitsReason ? '' : text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision } });
+    submission = new Submission(omitsReason ? '' : text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision, tip_published: isTipPublished } });
     receipt = await submission.storeTip(() => {});
   } catch (error) {
     setState('refused', `Not sent. ${describeInputError(error, {
@@ -171,9 +188,9 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     }
   }
   const notes = [
-    cancelledID ? ' The tip had not left this desk, and is erased.' : receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
-    omitsReason && ' The retraction is sent without its reason, for a copy that another desk may have.',
-    hasSuccessors && ' Warning: the tip may not have left this desk, but its corrections or later tips of its channel need it. It will be published with its retraction unless you cancel all of them, the latest first.',
+    cancelled ? ` The tip had not left this desk, and is erased.${describeSuccessors(cancelled)}` : receipt.is_tip_unknown && ' Warning: this computer has no tip with this secret. If it is mistyped or that of a question, no tip has changed.',
+    query.kind === 'retraction' && text && (omitsReason || (receipt.is_tip_unknown && !isTipPublished))
+      && ' The retraction is sent without its reason, because the tip may never have been published.',
     receipt.linked_count && receipt.remaining !== null && query.kind !== 'retraction'
       && ` Answers and corrections are limited to ${formatCount(receipt.remaining, 'further message')}.`,
   ].filter(Boolean).join('');
@@ -340,12 +357,12 @@ export function startConversations() {
       searchedSecret = undefined;
       const unsaved = dialog.querySelectorAll('.secret, .secret-counts');
       getElement('secrets').prepend(...unsaved);
-      if (unsaved.length || isSaving) showPane('sidebar');
+      if (unsaved.length || isSaving || document.querySelector('.successor')) showPane('sidebar');
       unsaved[0]?.scrollIntoView({ block: 'center' });
     };
   }
   addEventListener('beforeunload', (event) => {
-    const hasUnsaved = document.querySelector('.secret, .secret-counts, fieldset:disabled, #outcomes [data-state=saving]');
+    const hasUnsaved = document.querySelector('.secret, .successor, .secret-counts, fieldset:disabled, #outcomes [data-state=saving]');
     if (hasUnsaved || hasDraft(questionDialog) || hasDraft(authorDialog)) event.preventDefault();
   });
 }

@@ -13,6 +13,8 @@ const textByErrorCode = {
   channel_changed: 'The channel has been closed. Choose another, or no channel.',
   budget_exhausted: 'Another message about this tip could reveal your desk. You can still retract the tip.',
   tip_retracted: 'The tip is retracted already, or cancelled.',
+  tip_unknown: 'This computer has no tip with this secret. The tip may be cancelled, or still wait at another desk.',
+  consent_required: 'Your desk could be identified as the sender, and you have not accepted that risk.',
   payload_too_large: 'The text is too long.',
   submission_expired: 'Treecast did not answer in time.',
   storage_failed: 'Treecast cannot write to this computer’s disk, which may be full.',

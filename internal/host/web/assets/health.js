@@ -21,6 +21,7 @@ const textByWarningCode = {
   fault_bound_exceeded: 'Much of the network is failing or under attack. Tips may be late, and senders are less well hidden.',
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
   too_few_relays: 'Too few desks of this network relay tips to hide which desk sent one. Tell the operator.',
+  uptime_too_low: 'This desk is new or usually off, so the times at which it runs can reveal that it sent a tip. Keep Treecast running day and night.',
   delay_too_high: 'This computer’s connection has too much delay for anonymous tips. Use another connection, or tell the operator.',
   log_unreadable: 'Treecast cannot read its stored tips, so new tips may not appear, and yours may stay pending. Run “treecast status” for the cause.',
   key_file_not_written: 'Treecast cannot write its key file, so it cannot erase old keys. Run “treecast status” for the cause.',
@@ -30,13 +31,20 @@ const textByWarningCode = {
   roster_refused: '',
 };
 
+const EXPOSURE_CODES = ['network_too_small', 'too_few_relays', 'uptime_too_low'];
+
+const describeWarning = ({ code, message }) => textByWarningCode[code] ?? message;
+
+// Returns why this desk cannot hide a sender.
+export const listExposureTexts = ({ warnings }) => warnings.filter(({ code }) => EXPOSURE_CODES.includes(code)).map(describeWarning);
+
 // status is undefined if the node does not answer.
 export function renderHealth(status) {
   const health = getElement('health');
   showText(health, !status ? 'Not connected' : status.ready ? `Connected to a network of ${formatCount(status.member_count, 'member')}` : 'Not ready to send');
   health.classList.toggle('is-ready', Boolean(status?.ready));
   const list = getElement('warnings');
-  const texts = (status?.warnings ?? [{ code: 'stopped' }]).map(({ code, message }) => textByWarningCode[code] ?? message).filter(Boolean);
+  const texts = (status?.warnings ?? [{ code: 'stopped' }]).map(describeWarning).filter(Boolean);
   if (status?.download) texts.push(`This desk downloads at most ${status.download.mbit_s} Mbit/s, so it skips the longest tips when the network is busy. A search says how many it lacks.`);
   if (list.textContent !== texts.join('')) list.replaceChildren(...texts.map((text) => createElement('li', { className: 'notice' }, text)));
 }

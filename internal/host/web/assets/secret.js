@@ -21,7 +21,7 @@ function computeChecksum(text) {
 
 export const formatChecksum = (secret) => computeChecksum(secret).toString(16).padStart(8, '0');
 
-// Returns secret, linkedCount, lastRevision, tipIDs, mayHaveCopies, isRetracted and isForQuestion, or only error. text may be the whole content of a secret file.
+// Returns secret, linkedCount, lastRevision, tipIDs, mayHaveCopies, isPublished, isRetracted and isForQuestion, or only error. text may be the whole content of a secret file.
 export function parseSecret(text) {
   const listMatches = (pattern) => [...text.matchAll(pattern)].map((match) => match[1]);
   const secret = text.match(new RegExp(`${SECRET_PATTERN.source}(?![0-9a-fA-F])`))?.[0].toLowerCase();
@@ -36,6 +36,7 @@ export function parseSecret(text) {
     secret, linkedCount: readMaximum(/linked_count (\d+)/g), lastRevision: readMaximum(/last_revision (\d+)/g),
     tipIDs: listMatches(/tip_id ([0-9a-f]{64})/g),
     mayHaveCopies: listMatches(/tip_attempt started/g).length > listMatches(/tip_attempt refused/g).length,
+    isPublished: text.includes('tip_status published'),
     isForQuestion: text.includes(QUESTION_LABEL) && !text.includes('tip_id '),
     isRetracted: listMatches(/tip_status retracted(?: ([0-9a-f]{8})\b)?/g).some((checksum) => !checksum || checksum === formatChecksum(secret)),
   };

@@ -1,6 +1,7 @@
 // Stores one tip at most once, and finds out what became of it.
 
 import { APIError, fetchJSON, sleep } from './api.js';
+import { requireConsent } from './consent.js';
 import { encodeText } from './text.js';
 
 const POLL_INTERVAL_MS = 1000;
@@ -15,27 +16,28 @@ export const OUTCOME_LIFETIME_MS = 120_000;
 // The refusals that say nothing about an earlier request with the same idempotency key.
 const CODES_WITHOUT_LOOKUP = ['unauthorized', 'forbidden', 'missing_scope'];
 
-// Returns undefined if the node has not answered with an open data directory within CONNECT_TIMEOUT_MS.
-async function fetchStamp() {
+// Throws if the node has not answered with an open data directory within CONNECT_TIMEOUT_MS.
+async function fetchStatus() {
   for (const startTime = Date.now(); Date.now() - startTime < CONNECT_TIMEOUT_MS; await sleep(POLL_INTERVAL_MS)) {
     try {
       const status = await fetchJSON('GET', '/v1/status');
-      if (status.end_cursor) return status.idempotency_stamp;
+      if (status.end_cursor) return status;
     } catch (error) {
       if (error instanceof APIError) throw error;
     }
   }
+  throw new Error('the node did not answer');
 }
 
-// Returns cancelledID if the tip with secret has not left the node and is now cancelled, or hasSuccessors if later tips of its channel or
-// its corrections prevent that. wasUnanswered: an earlier request may have cancelled it. It throws if the node does not decide.
+// Returns cancelled, which is a receipt, if the tip with secret has not left the node and is now cancelled.
+// wasUnanswered: an earlier request may have cancelled it. It throws if the node does not decide.
 export async function cancelUnsentTip(secret) {
   let wasUnanswered = false;
   for (const startTime = Date.now(); ; await sleep(POLL_INTERVAL_MS)) {
     try {
-      return { cancelledID: (await fetchJSON('DELETE', '/v1/broadcasts', { headers: { 'Treecast-Secret': secret } })).id };
+      return { cancelled: await fetchJSON('DELETE', '/v1/broadcasts', { headers: { 'Treecast-Secret': secret } }) };
     } catch (error) {
-      if (['not_found', 'not_cancellable', 'method_not_allowed'].includes(error.code)) return { wasUnanswered, hasSuccessors: error.message.endsWith('cancel those first') };
+      if (['not_found', 'not_cancellable', 'method_not_allowed'].includes(error.code)) return { wasUnanswered };
       wasUnanswered ||= !(error instanceof APIError);
       if ((error instanceof APIError && error.code !== 'busy') || Date.now() - startTime > CONNECT_TIMEOUT_MS) throw error;
     }
@@ -64,9 +66,13 @@ export class Submission {
   // Returns as sendRequest does, however long the node takes to say. It throws only if nothing is or
   // will be stored. The stamp keeps every repeat, the browser's own too, from being a second broadcast.
   async storeTip(onFirstRequest) {
-    const stamp = await fetchStamp();
-    if (!stamp) throw new Error('the node did not answer');
-    this.headers['Idempotency-Stamp'] = stamp;
+    let status = await fetchStatus();
+    if (status.needs_consent) {
+      await requireConsent(status);
+      this.query.accept_exposure = true;
+      status = await fetchStatus(); // The stamp may have expired meanwhile.
+    }
+    this.headers['Idempotency-Stamp'] = status.idempotency_stamp;
     onFirstRequest();
     const startTime = performance.now();
     for (let isRepeat = false, refusal; ; isRepeat = true) {
