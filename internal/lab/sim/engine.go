@@ -38,7 +38,6 @@ type timing struct {
 	// dueAt is the time of the peer's next event or tick.
 	dueAt, slack time.Duration
 	queue        eventQueue
-	workingSet workingSet
 }
 
 // worker is the state of one goroutine.
@@ -157,7 +156,6 @@ func (worker *worker) runShard(shardIndex int) {
 
 // runPeer processes the events and ticks before end, and returns the time of the next one.
 func (worker *worker) runPeer(running *peer, end time.Duration) time.Duration {
-	running.prefetch()
 	running.worker = worker
 	for queue := &running.timing.queue; ; {
 		switch eventTime := queue.getNextTime(); {
