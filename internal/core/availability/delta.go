@@ -2,9 +2,11 @@ package availability
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 )
 
 // deltaMarker takes the place of the version in the difference between a bitmap and the
@@ -15,20 +17,26 @@ import (
 // The signatures are checked on the bitmap that results.
 const deltaMarker = 0
 
-// delta leads from base to result. Most links of a node carry the same one.
+// delta leads from base to result. It is immutable.
 type delta struct{ base, result, encoded []byte }
 
-func isSameSlice(first, second []byte) bool {
-	return len(first) > 0 && len(first) == len(second) && &first[0] == &second[0]
+// sharedDeltas is a direct-mapped cache of encodeDelta. Most links of a node carry the same delta, and
+// the nodes of a simulation then hold one copy of each bitmap together.
+var sharedDeltas [16]atomic.Pointer[delta]
+
+// findDeltaSlot takes the signatures of the result.
+func findDeltaSlot(base, signatures []byte) *atomic.Pointer[delta] {
+	return &sharedDeltas[int(base[len(base)-ed25519.SignatureSize]^signatures[signaturesSize-ed25519.SignatureSize+1])%len(sharedDeltas)]
 }
 
 // encodeDelta returns the difference from base to result if that is shorter than result.
-func (tracker *Tracker) encodeDelta(base, result []byte) []byte {
-	if last := tracker.lastDelta; isSameSlice(last.base, base) && isSameSlice(last.result, result) {
-		return last.encoded
-	}
+func encodeDelta(base, result []byte) []byte {
 	if len(base) != len(result) {
 		return result
+	}
+	slot := findDeltaSlot(base, result[len(result)-signaturesSize:])
+	if cached := slot.Load(); cached != nil && bytes.Equal(cached.base, base) && bytes.Equal(cached.result, result) {
+		return cached.encoded
 	}
 	signedSize, next := len(result)-signaturesSize, 0
 	encoded := append([]byte{deltaMarker}, result[signedSize:]...)
@@ -38,22 +46,22 @@ func (tracker *Tracker) encodeDelta(base, result []byte) []byte {
 		}
 	}
 	if len(encoded) >= len(result) {
-		return result
+		encoded = result
 	}
-	tracker.lastDelta = delta{base, result, encoded}
+	slot.Store(&delta{base, result, encoded})
 	return encoded
 }
 
 // expandDelta is the inverse of encodeDelta.
-func (tracker *Tracker) expandDelta(base, encoded []byte) ([]byte, error) {
+func expandDelta(base, encoded []byte) ([]byte, error) {
 	if len(encoded) == 0 || encoded[0] != deltaMarker {
 		return encoded, nil
 	}
-	if last := tracker.lastDelta; isSameSlice(last.base, base) && bytes.Equal(last.encoded, encoded) {
-		return last.result, nil
-	}
 	if len(base) == 0 || len(encoded) <= signaturesSize {
 		return nil, errors.New("availability delta has no base or no signature")
+	}
+	if cached := findDeltaSlot(base, encoded[1:]).Load(); cached != nil && bytes.Equal(cached.base, base) && bytes.Equal(cached.encoded, encoded) {
+		return cached.result, nil
 	}
 	signedSize := len(base) - signaturesSize
 	expanded := slices.Concat(base[:signedSize], encoded[1:1+signaturesSize])

@@ -1,6 +1,7 @@
 package availability
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -39,7 +40,7 @@ func (tracker *Tracker) TakeUnsent(now clock.Network, stream *Stream) []byte {
 	} else if next = tracker.takeUnsentBitmap(now, stream); next == nil {
 		return nil
 	}
-	encoded := tracker.encodeDelta(stream.sent, next.encoded)
+	encoded := encodeDelta(stream.sent, next.encoded)
 	stream.sent = next.encoded
 	return encoded
 }
@@ -50,7 +51,7 @@ func (tracker *Tracker) takeUnsentBitmap(now clock.Network, stream *Stream) *Bit
 	}
 	next, active := heldBitmap{number: tracker.addedCount}, tracker.GetActive(now)
 	for _, held := range tracker.held {
-		if held.number > stream.sentNumber && held.number <= next.number && !isSameSlice(held.encoded, stream.received) && (active == nil || held.compareRank(active) >= 0) {
+		if held.number > stream.sentNumber && held.number <= next.number && !bytes.Equal(held.encoded, stream.received) && (active == nil || held.compareRank(active) >= 0) {
 			next = held
 		}
 	}
@@ -69,7 +70,7 @@ func (tracker *Tracker) Install(now clock.Instant, stream *Stream, encoded []byt
 }
 
 func (tracker *Tracker) installItem(now clock.Instant, stream *Stream, encoded []byte) error {
-	encoded, err := tracker.expandDelta(stream.received, encoded)
+	encoded, err := expandDelta(stream.received, encoded)
 	if err != nil {
 		return err
 	}
