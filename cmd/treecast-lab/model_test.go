@@ -63,9 +63,8 @@ func TestPlanPrintsJSON(t *testing.T) {
 }
 
 func TestPlanPrintsParametersThatAScenarioAccepts(t *testing.T) {
-	for fanout, isMerged := range map[string]bool{"1,1,1,1,1,1,1,1,1,3": true, "2,1,1,1,1,1,1,1,1,2": false} {
-		p99Seconds := map[bool]string{true: "18", false: "6"}[isMerged]
-		output, err := runModelCommand(t, "plan --trials 1000 --batch-sizes 20 --named 0.02 --p99-s "+p99Seconds+" --fanout "+fanout)
+	for fanout, isMerged := range map[string]bool{"10,1,1,1,1,1,1,1,1,1,1,1": true, "1,1,1,1,1,1,1,1,1,1,2": false} {
+		output, err := runModelCommand(t, "plan --trials 1000 --batch-sizes 20 --named 0.02 --p99-s 20 --channel-p90-s 10 --fanout "+fanout)
 		_, table, hasTable := strings.Cut(output, "[parameters]")
 		if err != nil || !hasTable {
 			t.Fatalf("output is %q and error is %v; expected a table of parameters", output, err)
@@ -89,9 +88,10 @@ func TestModelAndPlanPrintText(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"model --fanout 4,1 --faulty 0.3": "6.765%",
 		"plan --fanout 3,1,1,1,1,2 --named 0.03 --linked-named 0.1 --p99-s 8 --ingress 2 --batch-sizes 128 --burst-sizes 3 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
+		"model --fanout 8,1,1,1,1,1,1,1,1,1,1,1 --merge-layer 11":                                                                         "87.5%  (b-1)/b",
 		"plan --fanout 2,2 --trials 1000":                                      "exceeds an exposure limit",
 		"plan --adversary 0 --fanout 1,1,1,1,1,1,1,1,1,3 --trials 1000 --json": `"drop_bits": 0`,
-		"plan --p99-s 1": "No shape is within",
+		"plan --fanout 8,1,1,1,1,1,1,1,1,1 --p99-s 1":                          "No shape is within",
 	} {
 		if output, err := runModelCommand(t, commandLine); err != nil || !strings.Contains(output, expected) {
 			t.Errorf("%s: output is %q and error is %v; expected %q", commandLine, output, err, expected)
@@ -101,12 +101,13 @@ func TestModelAndPlanPrintText(t *testing.T) {
 
 func TestModelAndPlanRejectInvalidInput(t *testing.T) {
 	for commandLine, expected := range map[string]string{
-		"model":                         "--fanout",
-		"model --fanout 2;2":            "not an integer",
-		"model --fanout 2 --faulty 30":  "faulty is 30; expected 0 to 1",
-		"model --fanout 2 --attempts 0": "attempts is 0",
-		"plan --fanout 2,0":             "each child count",
-		"plan --adversary 20":           "adversary is 20",
+		"model":                                      "--fanout",
+		"model --fanout 2;2":                         "not an integer",
+		"model --fanout 2 --faulty 30":               "faulty is 30; expected 0 to 1",
+		"model --fanout 2 --attempts 0":              "attempts is 0",
+		"model --fanout 2,1,1,1,1,1 --merge-layer 5": "max_copy_count is 6",
+		"plan --fanout 2,0":                          "each child count",
+		"plan --adversary 20":                        "adversary is 20",
 	} {
 		if _, err := runModelCommand(t, commandLine); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error is %v; expected it to contain %q", commandLine, err, expected)

@@ -9,12 +9,13 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"treecast/internal/format/leak"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/lab/model"
 )
 
-// planCommand searches shapes, merges, thinning, batch sizes and burst sizes.
+// planCommand searches shapes, merges, copy counts, thinning, batch sizes and burst sizes.
 type planCommand struct {
 	Peers       int     `group:"Conditions" default:"50000" help:"Number of peers."`
 	Adversary   float64 `group:"Conditions" default:"0.2" help:"Share of peers that are adversarial."`
@@ -24,27 +25,27 @@ type planCommand struct {
 	PayloadSize int     `group:"Conditions" default:"4096" help:"Mean size of a broadcast, in bytes."`
 	Excluded    float64 `group:"Conditions" default:"0.97" help:"Share of offline peers that are left out of relay sampling."`
 	Detected    float64 `group:"Conditions" default:"1" help:"Share of the peers that drop everything that the monitor leaves out. Exposure assumes none."`
-	Revealed    float64 `group:"Conditions" default:"0.5" help:"Share of honest leaves that the adversary locates through gossip."`
+	Revealed    float64 `group:"Conditions" default:"1" help:"Share of honest leaves that the adversary locates through gossip."`
 	Rate        float64 `group:"Conditions" default:"200" help:"Broadcasts per second in the network."`
 	Zipf        float64 `group:"Conditions" default:"0.5" help:"Zipf exponent of the senders' rates."`
-	Gossip      float64 `group:"Conditions" default:"1.3" name:"gossip-s" help:"Seconds from a release to 99% of peers. The default adds 0.2 s to the 1.1 s simulated among 50,000 peers."`
+	Gossip      float64 `group:"Conditions" default:"1.1" name:"gossip-s" help:"Seconds from a release to 99% of peers. The default is simulated among 50,000 peers."`
 	Uplink      float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
 
-	CellMbps        float64 `group:"Limits" default:"0.85" help:"Cell traffic each way at the full pace, in Mbit/s."`
+	CellMbps        float64 `group:"Limits" default:"2.1" help:"Cell traffic each way at the full pace while all peers relay, in Mbit/s."`
 	QuietMbps       float64 `group:"Limits" default:"0.3" help:"All traffic of a quiet network each way, in Mbit/s."`
-	Ingress         float64 `group:"Limits" default:"1.3" help:"Ingress per payload byte at --rate."`
-	ChannelP90      float64 `group:"Limits" default:"12" name:"channel-p90-s" help:"p90 of seconds from submit to 99% of peers, for a channel's broadcasts."`
+	Ingress         float64 `group:"Limits" default:"1.6" help:"Ingress per payload byte at --rate."`
+	ChannelP90      float64 `group:"Limits" default:"5" name:"channel-p90-s" help:"p90 of seconds from submit to 99% of peers, for a channel's broadcasts."`
 	ConversationP99 float64 `group:"Limits" default:"30" name:"conversation-p99-s" help:"Their p99 against colluders that drop what the monitor cannot see, or 0 for no limit."`
-	ChannelLength   int     `group:"Limits" default:"45" help:"Length of the one-hour conversation whose exposure is minimized."`
-	P99             float64 `group:"Limits" default:"17" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
+	ChannelLength   int     `group:"Limits" default:"35" help:"Length that a one-hour conversation should reach."`
+	P99             float64 `group:"Limits" default:"4.4" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
 	UnfilteredP99   float64 `group:"Limits" default:"0" name:"p99-unfiltered-s" help:"The same without a directory, or 0 for no limit."`
 	Named           float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
 	LinkedNamed     float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`
 
 	Fanout     []string `group:"Search" sep:"none" placeholder:"LIST" help:"Search only this shape, such as 2,1,1,2. Repeatable."`
-	BatchSizes []int    `group:"Search" default:"16,20,24,32,48" help:"Batch sizes to search."`
-	BurstSizes []int    `group:"Search" default:"6" help:"Largest burst sizes to search."`
-	Trials     int      `group:"Search" default:"20000" help:"Monte Carlo trials per estimate."`
+	BatchSizes []int    `group:"Search" default:"10,14,20" help:"Batch sizes to search."`
+	BurstSizes []int    `group:"Search" default:"16" help:"Largest burst sizes to search. The leak budget may lower them."`
+	Trials     int      `group:"Search" default:"20000" help:"A hundred times the channels that are sampled per candidate."`
 	Seed       uint64   `group:"Search" default:"1" help:"Seed of the Monte Carlo trials."`
 
 	JSON bool `help:"Print JSON."`
@@ -123,9 +124,9 @@ func (report planReport) String() string {
 
 func (report planReport) writeRanking(text *strings.Builder) {
 	text.WriteString("Model figures for the best shapes of each family within the limits on traffic and latency.\n" +
-		"\"merge\" is layer/window/least copies. \"one-shot\" and \"retried\" (three bursts forced to fail) are for the\n" +
-		"selective adversary and no monitor. Channels last an hour and are on a timer, under the best dropping policy.\n\n")
-	fmt.Fprintf(text, "%-25s %-8s %7s %8s %5s %5s %6s %5s %13s %13s %13s %7s\n", "fan-out", "family", "merge",
+		"\"merge\" is layer/least-most copies. \"retried\" has three bursts forced to fail. Channels last an hour.\n" +
+		"Colluders know every submission time, and drop by their best policy.\n\n")
+	fmt.Fprintf(text, "%-28s %-8s %7s %8s %5s %5s %6s %5s %13s %13s %13s %7s\n", "fan-out", "family", "merge",
 		"thinning", "batch", "round", "Mbit/s", "p99 s", "one-shot", "retried", "channel of 32", "longest")
 	for _, candidate := range report.Candidates {
 		note := ""
@@ -134,9 +135,9 @@ func (report planReport) writeRanking(text *strings.Builder) {
 		}
 		parameters, merge := candidate.Parameters, "none"
 		if parameters.MergeLayer != 0 {
-			merge = fmt.Sprintf("%d/%d/%d", parameters.MergeLayer, parameters.MergeWindow, parameters.GetMinCopyCount())
+			merge = fmt.Sprintf("%d/%d-%d", parameters.MergeLayer, parameters.GetMinCopyCount(), parameters.GetMaxCopyCount())
 		}
-		fmt.Fprintf(text, "%-25s %-8s %7s %8d %5d %5d %6.2f %5.1f %13s %13s %13s %7d%s\n",
+		fmt.Fprintf(text, "%-28s %-8s %7s %8d %5d %5d %6.2f %5.1f %13s %13s %13s %7d%s\n",
 			candidate.Fanout, candidate.Family, merge, parameters.ThinningLayer, candidate.BatchSize, parameters.RoundMs,
 			candidate.CellMbps, candidate.P99Seconds,
 			formatEstimate(candidate.NamedByBehavior[model.BehaviorSelective]), formatEstimate(candidate.NamedRetried[2]),
@@ -149,6 +150,10 @@ func writeRecommendation(text *strings.Builder, candidate *model.Candidate) {
 	fmt.Fprintf(text, "Recommended: fanout %s, batch_size %d, slot_ms %d, branch_slot_ms %d, max_burst_size %d, max_channel_length %d\n",
 		candidate.Fanout, candidate.BatchSize, candidate.SlotMs, candidate.BranchSlotMs, candidate.MaxBurstSize,
 		candidate.MaxChannelLength)
+	fmt.Fprintf(text, "  Tree: b = %d root cells, L = %d layers; half of the attempts fail at %.1f%% faulty relays, and a complete tree's (b-1)/b is %.1f%%\n",
+		candidate.Fanout[0], candidate.Fanout.LayerCount(), 100*candidate.HalfThreshold, 100*candidate.CompleteThreshold)
+	fmt.Fprintf(text, "  Retries: %d ms after a burst's release, in bursts of %v attempts and then up to %d\n",
+		candidate.Parameters.RetryDelayMs, candidate.BurstSizes, candidate.MaxBurstSize)
 	unfiltered := fmt.Sprintf("%.1f s", candidate.P99UnfilteredSeconds)
 	if candidate.P99UnfilteredSeconds >= model.MaxLatencySeconds {
 		unfiltered = "above " + unfiltered
@@ -158,10 +163,10 @@ func writeRecommendation(text *strings.Builder, candidate *model.Candidate) {
 		candidate.P50Seconds, candidate.P99Seconds, unfiltered, candidate.ChannelP90Seconds, candidate.QuietP50Seconds)
 	fmt.Fprintf(text, "  Traffic: ingress %.3f per payload byte; %.2f Mbit/s when quiet\n",
 		candidate.IngressRatio, candidate.QuietMbps)
-	leak := candidate.Leak
-	fmt.Fprintf(text, "  Bits per broadcast: drops %.3f, chains %.3f, uptime up to %.3f, a corrupt directory %.3f more; "+
-		"traces name %.3f%%\n",
-		leak.DropBits, leak.ThinningBits, roster.SlowUptimeBits, candidate.DirectoryBits, 100*leak.TraceShare)
+	bits := candidate.Leak
+	fmt.Fprintf(text, "  Bits per broadcast: failures %.3f, links %.3f, deadlines %.3f, chains %.3f, traces %.3f, uptime up to %.3f, "+
+		"a corrupt directory %.3f more\n",
+		bits.Failures, bits.Links, bits.Deadlines, bits.Chains, bits.Traces, roster.SlowUptimeBits, candidate.DirectoryBits)
 	text.WriteString("  Named, by behavior:")
 	for _, behavior := range model.ListBehaviors() {
 		fmt.Fprintf(text, "  %s %s", behavior, formatEstimate(candidate.NamedByBehavior[behavior]))
@@ -173,6 +178,9 @@ func writeRecommendation(text *strings.Builder, candidate *model.Candidate) {
 	text.WriteString("\n\n")
 }
 
-func formatEstimate(estimate model.Estimate) string {
+func formatEstimate(estimate leak.Estimate) string {
+	if estimate.Margin == 0 {
+		return fmt.Sprintf("%.3f%%", 100*estimate.Share)
+	}
 	return fmt.Sprintf("%.2f±%.2f%%", 100*estimate.Share, 100*estimate.Margin)
 }

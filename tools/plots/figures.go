@@ -7,17 +7,13 @@ import (
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 
-	"treecast/internal/core/outbox"
+	"treecast/internal/format/leak"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/lab/model"
 )
 
-// network holds the default conditions of treecast-lab plan.
-var network = model.Network{
-	PeerCount: 50_000, AdversaryShare: 0.2, OfflineShare: 0.1, HopLoss: 0.005, ExcludedShare: 0.97, DetectedShare: 1,
-	RevealedShare: 0.5, BroadcastRate: 200, ZipfExponent: 0.5, GossipSeconds: 1.3,
-}
+var network = model.NewPromisedNetwork(50_000)
 
 func drawThreshold() *chart {
 	chart := newChart("Complete trees fail past (b-1)/b, shown dashed", "Faulty relays (%)", "Broadcast failure (%)")
@@ -57,7 +53,7 @@ func drawDomains() *chart {
 }
 
 func drawChannels() *chart {
-	chart := newChart("Slow channels on a timer; 5% is dashed", "Channel length", "Named (%)")
+	chart := newChart("Conversations on a timer; 5% is dashed", "Channel length", "Named (%)")
 	lengths := []float64{1, 2, 4, 8, 16, 32, 64}
 	for _, series := range []struct {
 		name      string
@@ -66,23 +62,20 @@ func drawChannels() *chart {
 		fanout shape.Fanout
 	}{
 		{"two paths, no merge, 50,000 peers", 50_000, shape.Fanout{2, 1, 1, 1, 1, 1, 1, 1, 1, 2}},
-		{"default, 2,000 peers", 2000, nil},
+		{"default, 1,000 peers", 1000, nil},
 		{"default, 10,000 peers", 10_000, nil},
 		{"default, 50,000 peers", 50_000, nil},
 	} {
-		design := model.Design{
-			Network: network, Parameters: roster.NewDefaultParameters(series.peerCount),
-			BurstFailureTarget: outbox.TargetBurstFailure,
-		}
-		design.Network.PeerCount = series.peerCount
+		parameters := roster.NewDefaultParameters(series.peerCount)
 		if series.fanout != nil {
-			design.Parameters.Fanout = series.fanout
-			design.Parameters.MergeLayer, design.Parameters.ThinningLayer = 0, 0
+			parameters.Fanout, parameters.MergeLayer = series.fanout, 0
 		}
-		channels := model.NewChannelModel(design, 100_000, 1)
+		colluders := roster.NewLeakNetwork(series.peerCount, 1, roster.PromisedEligibleShare)
+		limit := leak.FindLimit(parameters.NewLeakTree(series.peerCount), colluders, roster.MaxNamedShare, roster.ConversationShare)
+		estimates := limit.SampleNamedShares(roster.MaxAnonymousChannelLength, 2000, 1, func(int) float64 { return roster.ConversationShare })
 		var points plotter.XYs
 		for _, length := range lengths {
-			points = append(points, plotter.XY{X: length, Y: 100 * channels.EstimateNamedShare(int(length), roster.ConversationShare).Share})
+			points = append(points, plotter.XY{X: length, Y: 100 * estimates[int(length)-1].Share})
 		}
 		chart.addSeries(series.name, points)
 	}

@@ -98,7 +98,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	warn(node.prober.IsTooDistant(), "delay_too_high", tooDistantReason)
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
-	warn(node.roster.GetSingleTipLimits(0).HasTooFewRelays, "too_few_relays",
+	warn(node.roster.GetChannelBudget().HasTooFewRelays, "too_few_relays",
 		fmt.Sprintf("only %d of %d members relay, which is too few to hide a sender; more desks must open their port", node.roster.RelayCount(), status.MemberCount))
 	return status
 }

@@ -14,6 +14,7 @@ import (
 // Everything that an anonymous channel reveals of its sender is charged to Channel.SpentBits: its broadcasts and their retries,
 // uptime (meter.go), missed ticks (outage.go), and late checkpoints (late.go). The channel ends when its
 // roster.ChannelBudget cannot pay for another broadcast. One that has been stored is retried whatever that costs.
+// One late round can name a desk, so each attempt pays in advance for the desk's share of such rounds.
 
 // chargeChannel charges the anonymous channel with tag, if there is one.
 func (outbox *Outbox) chargeChannel(tag message.Tag, bits float64) {
@@ -60,7 +61,7 @@ func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bo
 	if !outbox.isAnonymous(sent) || !sent.isInAnonymousChannel() {
 		return false
 	}
-	cost := outbox.Roster.GetChannelBudget().GetCost(outbox.conditions.Bitmap.AuditLevel().Credit(offer.EligibleShare))
+	cost := outbox.Roster.GetChannelBudget().GetCost(outbox.conditions.Bitmap.AuditLevel().Credit(offer.EligibleShare), outbox.conditions.LateShare)
 	bits := cost.RetryBits
 	if sent.prepaidBits != 0 { // A corrupt monitor can leave out more of this round's pools than of all relays.
 		bits, sent.prepaidBits = cost.FirstBits-sent.prepaidBits, 0
@@ -87,7 +88,7 @@ func (outbox *Outbox) chargeUnstoredWindows() {
 
 // getPresentCost returns the cost of a broadcast under the bitmap in use.
 func (outbox *Outbox) getPresentCost() roster.Cost {
-	return outbox.Roster.GetChannelBudget().GetCost(1 - outbox.getAbsentShare()) // chargeWindow corrects this estimate.
+	return outbox.Roster.GetChannelBudget().GetCost(1-outbox.getAbsentShare(), outbox.conditions.LateShare) // chargeWindow corrects this estimate.
 }
 
 // getAbsentShare returns the share of the relays that the bitmap in use leaves out, less the credit for its audit.
@@ -129,8 +130,9 @@ func (outbox *Outbox) countAffordable(channel Channel, cost roster.Cost) int {
 
 // canContinue ignores the present exclusions, which may be over by the channel's next broadcast.
 func (outbox *Outbox) canContinue(channel Channel) bool {
+	cost := outbox.Roster.GetChannelBudget().GetCost(roster.PromisedEligibleShare, outbox.conditions.LateShare)
 	return channel.hasKey() && !outbox.isUnindexed(channel) &&
-		(channel.IsUnlimited || outbox.countAffordable(channel, outbox.Roster.GetChannelBudget().PromisedCost) > 0)
+		(channel.IsUnlimited || outbox.countAffordable(channel, cost) > 0)
 }
 
 func (outbox *Outbox) countRemaining(channel Channel) int {

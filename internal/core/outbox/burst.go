@@ -84,7 +84,7 @@ func (outbox *Outbox) getBurstSize(due *entry) int {
 	// Without a loss, the leaves have shed the tip, and more windows would only add load and spend its maxArrivalCount.
 	windowCount = min(windowCount, max(outbox.conditions.WindowBurstSize, 1))
 	// A corrupt monitor raises the colluders' share of the pools by leaving out honest relays.
-	return min(windowCount, outbox.Roster.GetSingleTipLimits(outbox.getAbsentShare()).MaxWindowCount)
+	return min(windowCount, outbox.Roster.GetChannelBudget().GetBurstLimit(1-outbox.getAbsentShare()))
 }
 
 // fitsOffer confines an anonymous channel to one lane. More of its releases in a round would show the desk's public tree rate.

@@ -1,9 +1,24 @@
 package roster
 
-import "math"
+import (
+	"math"
+
+	"treecast/internal/format/leak"
+	"treecast/internal/format/shape"
+)
 
 // SlowUptimeBits is what one broadcast reveals if other members are offline for each broadcast.
 var SlowUptimeBits = -math.Log2(OnlineHonestShare)
+
+// A ChannelBudget has limits for eligibleShareCount shares of eligible relays, from PromisedEligibleShare down to a half.
+const (
+	eligibleShareCount = 5
+	eligibleShareStep  = 0.1
+	// degradedNamedShare applies below PromisedEligibleShare. Retries vary more there than leak.Exposure assumes.
+	degradedNamedShare = 0.045
+	// tangentShare makes uptime a little more expensive, which keeps the promise at paces between a conversation and a slow channel.
+	tangentShare = 0.93
+)
 
 // ChannelBudget expresses the leak budget in one unit, so that a channel needs a single account. A bit
 // halves the suspects. Evidence that only shifts their scores costs as many bits as would name equally many senders.
@@ -12,15 +27,16 @@ type ChannelBudget struct {
 	MaxLength uint32
 	// Bits is what a channel may spend. It is infinite unless the roster IsLarge.
 	Bits float64
-	// PromisedCost applies while only the offline tenth is left out.
+	// PromisedCost applies to a punctual desk while only the offline tenth is left out.
 	PromisedCost Cost
+	// HasTooFewRelays: even a single tip may exceed MaxNamedShare, but it would not if all members relayed.
+	HasTooFewRelays bool
 
-	parameters Parameters
-	relayShare float64
-	// evidenceCost is the bits for each bit of a Leak, and traceCost those for its whole TraceShare.
-	evidenceCost, traceCost float64
-	// hasFlatCost: PromisedCost applies over any pools.
-	hasFlatCost bool
+	// costs and burstLimits are indexed by the steps below PromisedEligibleShare.
+	costs       [eligibleShareCount]Cost
+	burstLimits [eligibleShareCount]int
+	// lateBits is the charge for an attempt of a desk that has measured all of its rounds as late.
+	lateBits float64
 }
 
 // Cost is what a broadcast spends apart from uptime.
@@ -31,53 +47,78 @@ type Cost struct {
 	MeanBits float64
 }
 
-// tangentShare makes uptime a little more expensive. Without it, package model names nearly 5% at a pace between a conversation and a slow channel.
-const tangentShare = 0.93
+// newCost divides evidenceBits among the tips of limit. Colluders can follow the cells of every attempt, but the other evidence is bounded for each tip.
+func newCost(limit leak.Limit, evidenceBits float64) Cost {
+	meanBits, bits := evidenceBits/limit.TipCount, limit.Bits
+	retryBits := meanBits * (bits.Chains + bits.Traces) / bits.GetTotal() / limit.Attack.AttemptCount
+	return Cost{FirstBits: meanBits - retryBits*(limit.Attack.AttemptCount-1), RetryBits: retryBits, MeanBits: meanBits}
+}
 
-// NewChannelBudget returns the budget among memberCount members, of which relayShare relay.
+// NewChannelBudget returns the budget among memberCount members, of which relayShare relay. It takes about 20 ms.
 func (parameters Parameters) NewChannelBudget(memberCount int, relayShare float64) ChannelBudget {
-	created := ChannelBudget{MaxLength: parameters.MaxChannelLength, parameters: parameters, relayShare: relayShare}
-	leak, conversationBits := parameters.ComputeLeak(relayShare), -math.Log2(ConversationShare)
-	length := leak.findLength(memberCount, ConversationShare)
+	created, conversationBits := ChannelBudget{MaxLength: parameters.MaxChannelLength}, -math.Log2(ConversationShare)
+	tree, promised := parameters.NewLeakTree(memberCount), parameters.findPromisedLimit(memberCount, relayShare)
 	// The length is convex in the bits of uptime, so its tangent at a conversation is a lower bound. If traces dominate,
 	// it is concave, and the bound is the chord to the point at which a blind guess reaches MaxNamedShare.
-	tangentBits := conversationBits + tangentShare*length/(length-leak.findLength(memberCount, ConversationShare/2))
-	created.Bits = min(tangentBits, math.Log2(honestShare*float64(memberCount)*MaxNamedShare))
-	created.traceCost = (created.Bits - conversationBits) / MaxNamedShare
-	evidenceBits := (created.Bits-conversationBits)/length - created.traceCost*leak.TraceShare
-	created.evidenceCost = max(evidenceBits, 0) / (leak.DropBits + leak.ThinningBits)
-	created.PromisedCost = created.computeCost(newBudget(parameters, relayShare))
-	switch limit := uint32(max(length, 1)); {
-	case created.MaxLength <= limit:
-	case parameters.MergeLayer != 0 && parameters.GetMinCopyCount() != int(parameters.MinCopyCount):
-		created.MaxLength = limit // max_channel_length may have been computed for more copies than b permits.
-	default:
-		// The operator refuses such a length. Experiments sign it, to measure channels beyond the promise.
-		created.PromisedCost, created.hasFlatCost = Cost{FirstBits: created.PromisedCost.MeanBits, MeanBits: created.PromisedCost.MeanBits}, true
-		created.Bits = float64(created.MaxLength+1) * created.GetSlowBits()
+	halvedLength := promised.FindAttemptLimit(MaxNamedShare, ConversationShare/2) / promised.Attack.AttemptCount
+	tangentBits := conversationBits + tangentShare*promised.TipCount/math.Abs(promised.TipCount-halvedLength)
+	created.Bits = max(min(tangentBits, math.Log2(honestShare*float64(memberCount)*MaxNamedShare)), conversationBits+SlowUptimeBits)
+	for index := range eligibleShareCount {
+		limit := promised
+		if index > 0 {
+			network := NewLeakNetwork(memberCount, relayShare, PromisedEligibleShare-float64(index)*eligibleShareStep)
+			limit = leak.FindLimit(tree, network, degradedNamedShare, ConversationShare)
+		}
+		created.costs[index], created.burstLimits[index] = newCost(limit, created.Bits-conversationBits), parameters.toBurstLimit(limit)
+	}
+	created.PromisedCost = created.costs[0]
+	// First hops see that a desk was late, and its tip fails. That can name it at once. Two colluding first hops can hide a late round from it.
+	colluderShare := min(ColluderShare/(relayShare*PromisedEligibleShare), 0.9)
+	noticedShare := shape.ComputeBinomial(tree.RootCellCount, 0, colluderShare) + shape.ComputeBinomial(tree.RootCellCount, 1, colluderShare)
+	created.lateBits = (created.Bits - conversationBits) / MaxNamedShare / noticedShare
+	created.HasTooFewRelays = created.burstLimits[0] == 0 && parameters.toBurstLimit(parameters.findPromisedLimit(memberCount, 1)) > 0
+	// An earlier release may have signed a length beyond the limit. Experiments do, to measure channels beyond the promise.
+	if limit := toChannelLimit(promised); created.MaxLength > limit && parameters.NotAnonymous != 0 {
+		created.useFlatCost()
+	} else {
+		created.MaxLength = min(created.MaxLength, limit)
 	}
 	return created
 }
 
-// maxEligibleShare keeps the closed form from being extrapolated to far fewer colluders than it is fitted for.
-const maxEligibleShare = 0.92
-
-// GetCost returns the Cost over pools of which senders sample eligibleShare. It takes every relay that is left out to be honest.
-func (channels *ChannelBudget) GetCost(eligibleShare float64) Cost {
-	if channels.hasFlatCost {
-		return channels.PromisedCost
+// useFlatCost pays for MaxLength slow broadcasts, whatever happens to them.
+func (channels *ChannelBudget) useFlatCost() {
+	channels.PromisedCost = Cost{FirstBits: channels.PromisedCost.MeanBits, MeanBits: channels.PromisedCost.MeanBits}
+	channels.Bits, channels.lateBits = float64(channels.MaxLength+1)*channels.GetSlowBits(), 0
+	for index := range channels.costs {
+		channels.costs[index] = channels.PromisedCost
 	}
-	return channels.computeCost(budget{channels.parameters, min(ColluderShare/(channels.relayShare*min(eligibleShare, maxEligibleShare)), 1)})
 }
 
-func (channels *ChannelBudget) computeCost(tree budget) Cost {
-	leak, attemptCount := tree.computeLeak(), float64(forcedAttemptCount)
-	if tree.MergeLayer == 0 {
-		attemptCount = max(treesPerBroadcast/float64(tree.Fanout[0]), 1)
+// getStep returns the index of the first tabulated share that is not above eligibleShare, and the previous one's weight in it.
+func getStep(eligibleShare float64) (index int, previousWeight float64) {
+	position := min(max(PromisedEligibleShare-eligibleShare, 1e-9)/eligibleShareStep, eligibleShareCount-1)
+	return int(math.Ceil(position)), math.Ceil(position) - position
+}
+
+// GetCost returns the Cost over pools of which senders sample eligibleShare, for a desk whose root cells were late in
+// lateShare of its rounds. It takes every relay that is left out to be honest.
+func (channels *ChannelBudget) GetCost(eligibleShare, lateShare float64) Cost {
+	// The cost is convex, so its chords are upper bounds.
+	index, weight := getStep(eligibleShare)
+	previous, next, lateBits := channels.costs[index-1], channels.costs[index], channels.lateBits*lateShare
+	interpolate := func(previousBits, nextBits float64) float64 {
+		return nextBits + weight*(previousBits-nextBits) + lateBits
 	}
-	dropBits := channels.evidenceCost * leak.DropBits
-	attemptBits := channels.evidenceCost*leak.ThinningBits + channels.traceCost*leak.TraceShare
-	return Cost{dropBits + attemptBits/attemptCount, attemptBits / attemptCount, dropBits + attemptBits}
+	return Cost{interpolate(previous.FirstBits, next.FirstBits), interpolate(previous.RetryBits, next.RetryBits), interpolate(previous.MeanBits, next.MeanBits)}
+}
+
+// GetBurstLimit returns the most attempts in a burst of a single tip, and at least 1. It follows from the roster and
+// eligibleShare, so no member can raise it by what it drops or reports.
+func (channels *ChannelBudget) GetBurstLimit(eligibleShare float64) int {
+	index, weight := getStep(eligibleShare)
+	previous, next := float64(channels.burstLimits[index-1]), float64(channels.burstLimits[index])
+	return max(int(math.Pow(previous, weight)*math.Pow(next, 1-weight)+1e-6), 1)
 }
 
 // GetSlowBits returns the charge for a broadcast whose attempts and uptime nobody has measured.
@@ -101,7 +142,7 @@ func (roster *Roster) GetChannelBudget() *ChannelBudget { return &roster.channel
 func (roster *Roster) GetChannelLimit() uint32 { return roster.channelBudget.MaxLength }
 
 func (roster *Roster) deriveChannelBudget() {
-	roster.channelBudget = ChannelBudget{MaxLength: roster.Parameters.MaxChannelLength, Bits: math.Inf(1), hasFlatCost: true}
+	roster.channelBudget = ChannelBudget{MaxLength: roster.Parameters.MaxChannelLength, Bits: math.Inf(1)}
 	if roster.IsLarge() {
 		roster.channelBudget = roster.Parameters.NewChannelBudget(roster.GetAnonymitySetSize(), float64(roster.RelayCount())/float64(roster.ActiveCount()))
 	}

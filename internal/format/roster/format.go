@@ -178,7 +178,6 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 	if err := roster.decodeTreeRates(); err != nil {
 		return nil, err
 	}
-	roster.deriveSingleTipLimits()
 	roster.deriveChannelBudget()
 	return roster, nil
 }

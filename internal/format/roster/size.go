@@ -16,7 +16,6 @@ func (roster *Roster) HasRenewableMessages() bool {
 func (roster *Roster) SimulateAsLarge(memberCount int) *Roster {
 	copied := *roster
 	copied.simulatedMemberCount = memberCount
-	copied.deriveSingleTipLimits()
 	copied.deriveChannelBudget()
 	return &copied
 }

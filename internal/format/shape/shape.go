@@ -107,20 +107,6 @@ func (fanout Fanout) PathProbability(relayProbability float64) float64 {
 	return probability
 }
 
-// ComputeWithheldShare returns the share of releases that colluders can read and then suppress. Either
-// all leaves collude, or a path of colluders opens one branch, and they can block all the others.
-func (fanout Fanout) ComputeWithheldShare(colluderShare float64) float64 {
-	layer := 1 + slices.IndexFunc(fanout[1:], func(childCount int) bool { return childCount > 1 })
-	if layer == 0 {
-		return colluderShare
-	}
-	branch, branchCount := slices.Concat(Fanout{1}, fanout[layer+1:]), float64(fanout[layer])
-	openedShare, blockedShare := branch.PathProbability(colluderShare), 1-branch.PathProbability(1-colluderShare)
-	unopenedLeavesShare := max(math.Pow(colluderShare, float64(branch.Width(branch.LayerCount())))-openedShare, 0)
-	return math.Pow(unopenedLeavesShare, branchCount) + colluderShare*(1-math.Pow(1-openedShare, branchCount)) +
-		(1-colluderShare)*(math.Pow(blockedShare, branchCount)-math.Pow(max(blockedShare-openedShare, 0), branchCount))
-}
-
 // ComputeBinomial returns the probability of successCount successes in trialCount independent trials.
 func ComputeBinomial(trialCount, successCount int, probability float64) float64 {
 	if successCount > trialCount {

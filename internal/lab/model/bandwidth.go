@@ -19,10 +19,10 @@ const (
 	// is late only if its path is among the slowest too.
 	batchDeviationCount = 1.5
 
-	// These three are measured in the simulator. pathProbeShare is the monitor's probes per tree,
+	// These three are measured in the simulator. pathProbeRate is the monitor's probes per relay and second,
 	// controlMbps the probes, bitmaps and keepalives, and gossipOverhead the announcements, headers
 	// and acknowledgments per payload byte.
-	pathProbeShare = 0.06
+	pathProbeRate  = 0.11
 	controlMbps    = 0.08
 	gossipOverhead = 0.14
 )
@@ -43,12 +43,13 @@ func computeCellBits(parameters roster.Parameters, layer int) float64 {
 // computeRoundBits returns the cells that one node causes per round, at broadcastRate.
 func (design Design) computeRoundBits(broadcastRate float64) (bits float64) {
 	parameters := design.Parameters
-	treeCount := float64(parameters.TreesPerRound)
-	attemptRate := broadcastRate * design.settle().computeMeanAttemptCount(true) / float64(design.Network.PeerCount)
-	messageShare := min(attemptRate*roster.ToDuration(parameters.RoundMs).Seconds()/treeCount, 1)
+	treeCount, peerCount, roundSeconds := float64(parameters.TreesPerRound), design.Network.PeerCount, roster.ToDuration(parameters.RoundMs).Seconds()
+	attemptRate := broadcastRate * design.settle().computeMeanAttemptCount(true) / float64(peerCount)
+	tipShare := min(attemptRate*roundSeconds/treeCount, 1)
 	for layer := 1; layer <= parameters.Fanout.LayerCount(); layer++ {
-		cellCount := treeCount*design.computeWidth(layer, messageShare) + pathProbeShare
-		bits += cellCount * computeCellBits(parameters, layer)
+		tipCellCount := parameters.GetMeanArrivalCount(layer, peerCount) / parameters.GetReachingShare(layer, peerCount)
+		cellCount := treeCount * tipCellCount * (tipShare + (1-tipShare)*parameters.GetCoverShare(layer, peerCount))
+		bits += (cellCount + pathProbeRate*roundSeconds) * computeCellBits(parameters, layer)
 	}
 	return bits
 }
@@ -92,7 +93,8 @@ func fitSlots(parameters roster.Parameters, batchSize, uplinkMbps float64) roste
 	// Layer 1 forwards the largest cells. The leaves of a one-layer tree forward none.
 	sendMs := roundUpToStep(computeUploadMs(min(1, fanout.LayerCount()-1)))
 	parameters.SlotMs, parameters.BranchSlotMs = parameters.GuardMs+sendMs, 0
-	for layer := 1; layer < fanout.LayerCount(); layer++ {
+	// With a merge, batch_size counts the cells that a relay sends.
+	for layer := 1; layer < fanout.LayerCount() && parameters.MergeLayer == 0; layer++ {
 		if childCount := float64(fanout.ChildCount(layer)); childCount > 1 {
 			missingMs := childCount*computeUploadMs(layer) - float64(sendMs)
 			parameters.BranchSlotMs = max(parameters.BranchSlotMs, roundUpToStep(missingMs/(childCount-1)))

@@ -3,66 +3,37 @@ package model
 import (
 	"cmp"
 	"fmt"
-	"math"
 
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/roster"
 )
 
-const (
-	// relayUplinkMbps is the slowest relay's upload. Cover may take half of it.
-	relayUplinkMbps = 20
-	// checkedBurstCount is the failed bursts for which the promise is made.
-	checkedBurstCount = roster.PromisedBurstCount - 1
-	// An estimate samples coarseRelayBudget relays, and then fineRelayBudget if its
-	// interval contains the limit.
-	coarseRelayBudget = 4e6
-	fineRelayBudget   = 40e6
-)
-
-// promisedNetwork has the conditions for which the promise is made.
-var promisedNetwork = Network{
-	AdversaryShare: 0.2, OfflineShare: 0.1, HopLoss: 0.005, ExcludedShare: 0.97, DetectedShare: 1,
-	RevealedShare: 0.5, BroadcastRate: 200, ZipfExponent: 0.5, GossipSeconds: 1.3,
-}
+// relayUplinkMbps is the slowest relay's upload. Cover may take half of it.
+const relayUplinkMbps = 20
 
 func newPromisedDesign(parameters roster.Parameters, peerCount int) Design {
-	design := Design{promisedNetwork, parameters, outbox.TargetBurstFailure}
-	design.Network.PeerCount = peerCount
-	return design
+	return Design{NewPromisedNetwork(peerCount), parameters}
 }
 
-// CheckAnonymity returns why parameters would break the anonymity promise in a network of
-// peerCount, or nil. Channels must be within the leak budget. Traces are sampled as well, as if
-// there were no monitor; there, whatever is no worse than the measured defaults passes.
+// CheckAnonymity returns why parameters would break the anonymity promise in a network of peerCount, or nil.
 func CheckAnonymity(parameters roster.Parameters, peerCount int) error {
 	if err := parameters.Validate(); err != nil {
 		return err
 	}
-	defaults := roster.NewDefaultParameters(peerCount)
 	if err := checkCover(parameters, peerCount); err != nil {
 		return err
 	}
-	if parameters.RenewableMessages < defaults.RenewableMessages {
+	if parameters.RenewableMessages == 0 && peerCount >= roster.MinAnonymousMemberCount {
 		return fmt.Errorf("renewable_messages is 0; among %d members, a broadcast that waits through an outage would name its sender", peerCount)
 	}
 	if limit := parameters.ComputeChannelLimit(peerCount, peerCount); parameters.MaxChannelLength > limit {
 		return fmt.Errorf("max_channel_length is %d; among %d members, the leak budget permits %d with these parameters",
 			parameters.MaxChannelLength, peerCount, limit)
 	}
-	for _, isChannel := range []bool{true, false} {
-		share := estimateExposure(newPromisedDesign(parameters, peerCount), isChannel).Share
-		if share <= roster.MaxNamedShare ||
-			share <= estimateExposure(newPromisedDesign(defaults, peerCount), isChannel).Share {
-			continue
-		}
-		subject, remedy := fmt.Sprintf("broadcasts whose first %d bursts fail", checkedBurstCount), "lower max_burst_size"
-		if isChannel {
-			subject, remedy = fmt.Sprintf("channels of length %d", parameters.MaxChannelLength), "lower max_channel_length"
-		}
-		return fmt.Errorf("among %d members, colluders with 20%% of them would name the sender of %.1f%% of %s; "+
-			"the limit is %g%%. Add layers to fanout, raise batch_size or %s",
-			peerCount, 100*share, subject, 100*roster.MaxNamedShare, remedy)
+	design := newPromisedDesign(parameters, peerCount)
+	if share := design.estimateRetriedShare(design.findLimit(roster.MaxNamedShare).Exposure, roster.PromisedBurstCount); share > roster.MaxNamedShare {
+		return fmt.Errorf("among %d members, colluders with 20%% of them would name the sender of %.1f%% of broadcasts whose first %d bursts fail; "+
+			"the limit is %g%%. Add layers to fanout, raise batch_size or lower max_burst_size",
+			peerCount, 100*share, roster.PromisedBurstCount-1, 100*roster.MaxNamedShare)
 	}
 	return checkTiming(parameters, peerCount)
 }
@@ -85,7 +56,7 @@ func checkCover(parameters roster.Parameters, peerCount int) error {
 // a batch of parameters. If a default is below its fitted value, others get the same allowance.
 func ComputeMinSlots(parameters roster.Parameters, peerCount int) (slotMs, branchSlotMs uint32) {
 	fit := func(parameters roster.Parameters) roster.Parameters {
-		return fitSlots(parameters, promisedNetwork.getCrowding()*float64(parameters.BatchSize), relayUplinkMbps)
+		return fitSlots(parameters, NewPromisedNetwork(peerCount).getCrowding()*float64(parameters.BatchSize), relayUplinkMbps)
 	}
 	getMinimum := func(fitted, fittedDefault, defaultValue uint32) uint32 {
 		return fitted - min(fitted, fittedDefault-min(fittedDefault, defaultValue))
@@ -130,27 +101,4 @@ func checkFloors(floors []floor) error {
 		}
 	}
 	return nil
-}
-
-// estimateExposure samples full channels, or else retried broadcasts.
-func estimateExposure(design Design, isChannel bool) (estimate Estimate) {
-	parameters, broadcastCount := design.Parameters, 1
-	experiment := Experiment{
-		Behavior: BehaviorSelective, ForcedBurstCount: checkedBurstCount, IsChannel: isChannel, Seed: 1,
-	}
-	if isChannel {
-		experiment.ForcedBurstCount, broadcastCount = 0, int(parameters.MaxChannelLength)
-	}
-	attemptCount := design.computeMeanAttemptCount(true) + float64(experiment.ForcedBurstCount*design.ComputeBurstSize(true))
-	for _, budget := range []float64{coarseRelayBudget, fineRelayBudget} {
-		experiment.TrialCount = int(max(200, budget/(attemptCount*float64(broadcastCount*parameters.Fanout.RelayCount()))))
-		estimate = NewChannelSampler(design, experiment).AddBroadcasts(broadcastCount)
-		if math.Abs(estimate.Share-roster.MaxNamedShare) > estimate.Margin {
-			break
-		}
-	}
-	if isChannel {
-		return estimate
-	}
-	return addPatternShare(estimate, design, checkedBurstCount, experiment.Seed)
 }

@@ -24,21 +24,20 @@ func TestCheckAnonymityAcceptsDefaultsAndNamesEachFlaw(t *testing.T) {
 		{"leak budget permits", func(p *parameters) { p.MaxChannelLength = 250 }},
 		{"leak budget permits", func(p *parameters) { p.MergeLayer = 0 }},
 		{"leak budget permits", func(p *parameters) { p.MergeLayer = 4 }},
-		{"leak budget permits", func(p *parameters) { p.MergeLayer = 9 }},
-		{"leak budget permits", func(p *parameters) { p.MergeWindow = 4 }},
-		{"leak budget permits", func(p *parameters) { p.Fanout, p.MergeWindow, p.MinCopyCount = newStemFanout(1, 10, 10), 10, 5 }},
-		{"leak budget permits", func(p *parameters) { p.ThinningLayer = 2 }},
+		{"leak budget permits", func(p *parameters) { p.MergeLayer-- }},
+		{"leak budget permits", func(p *parameters) { p.MaxCopyCount = 2 }},
+		{"leak budget permits", func(p *parameters) { p.ThinningLayer = 3 }},
 		{"leak budget permits", func(p *parameters) { p.BatchSize = 4 }},
-		{"merge_layer is 10", func(p *parameters) { p.MergeLayer = 10 }},
+		{"merge_layer is 16", func(p *parameters) { p.MergeLayer = 16 }},
 		{"first 3 bursts fail", func(p *parameters) {
 			p.Fanout, p.MaxChannelLength, p.MaxBurstSize = shape.Fanout{1, 1, 1, 1, 1, 2}, 1, 6
 		}},
-		{"first 3 bursts fail", func(p *parameters) { p.Fanout, p.MaxChannelLength, p.MaxBurstSize = newStemFanout(1, 12, 3), 1, 16 }},
+		{"first 3 bursts fail", func(p *parameters) { p.Fanout, p.MaxChannelLength, p.MaxBurstSize = newPaths(1, 12), 1, 16 }},
 		{"cover traffic", func(p *parameters) { p.TreesPerRound = 64 }},
 		{"cover traffic", func(p *parameters) { p.RoundMs, p.ThinningLayer = 50, 0 }},
 		{"slot_ms is", func(p *parameters) { p.BatchSize *= 4 }},
 		{"min_pool_size is 2", func(p *parameters) { p.MinPoolSize = 2 }},
-		{"", func(p *parameters) { p.MergeWindow, p.ThinningLayer, p.QuietSkipCount, p.RoundMs = 16, 0, 7, 1400 }},
+		{"", func(p *parameters) { p.ThinningLayer, p.QuietSkipCount, p.RoundMs = 0, 7, 1400 }},
 	} {
 		edited := roster.NewDefaultParameters(50_000)
 		_ = edited.Override(func() error {

@@ -3,8 +3,9 @@ package model
 import (
 	"math"
 
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/leak"
 	"treecast/internal/format/roster"
-	"treecast/internal/format/shape"
 )
 
 // Network describes the peers and their traffic. Adversarial peers are always
@@ -20,7 +21,7 @@ type Network struct {
 	// ExcludedShare is the share of offline peers that relay pools leave out.
 	ExcludedShare float64 `json:"excluded"`
 	// DetectedShare is the share of adversarial peers that the monitor leaves out once
-	// they drop everything. It applies to latency alone: exposure assumes no monitor.
+	// they drop everything. It applies to latency and traffic: exposure assumes none.
 	DetectedShare float64 `json:"detected"`
 	// RevealedShare is the share of honest leaves whose release the adversary
 	// locates by observing gossip.
@@ -31,6 +32,14 @@ type Network struct {
 	ZipfExponent float64 `json:"zipf"`
 	// GossipSeconds is the time from a release to delivery at 99% of peers.
 	GossipSeconds float64 `json:"gossip_s"`
+}
+
+// NewPromisedNetwork returns the conditions for which the promises are made.
+func NewPromisedNetwork(peerCount int) Network {
+	return Network{
+		PeerCount: peerCount, AdversaryShare: roster.ColluderShare, OfflineShare: 0.1, HopLoss: 0.005, ExcludedShare: 0.97, DetectedShare: 1,
+		RevealedShare: 1, BroadcastRate: 200, ZipfExponent: 0.5, GossipSeconds: 1.1,
+	}
 }
 
 // Validate checks the range of each field.
@@ -66,6 +75,18 @@ func (network Network) getRelayShare() float64 {
 	return 1 - network.NatShare*(1-network.AdversaryShare)
 }
 
+// getAbsentShare returns the share of the relays that the bitmap leaves out.
+func (network Network) getAbsentShare() float64 { return network.OfflineShare * network.ExcludedShare }
+
+// toLeakNetwork lets the monitor leave out as many relays as are offline, whichever it chooses.
+func (network Network) toLeakNetwork() leak.Network {
+	return leak.Network{
+		DeskCount: float64(network.PeerCount), HonestShare: 1 - network.AdversaryShare, OnlineShare: network.getHonestShare(),
+		ColluderShare: network.AdversaryShare / network.getRelayShare(), OfflineShare: network.OfflineShare,
+		EligibleShare: 1 - network.OfflineShare, HiddenLeafShare: 1 - network.RevealedShare,
+	}
+}
+
 // relayShares are the probabilities for one sampled relay. They sum to 1.
 type relayShares struct{ honest, adversarial, offline float64 }
 
@@ -91,9 +112,6 @@ func (network Network) getHopSuccess(adversaryDrops bool) float64 {
 type Design struct {
 	Network    Network
 	Parameters roster.Parameters
-	// BurstFailureTarget sets the burst size: the least attempt count that fails
-	// with at most this probability, capped by Parameters.MaxBurstSize.
-	BurstFailureTarget float64
 }
 
 // settle returns the design after the monitor has left out the droppers that it detects.
@@ -115,73 +133,67 @@ func (design Design) removeDirectory() Design {
 // ComputeSuccess returns the probability that one attempt is released, when the
 // adversary either drops or relays everything.
 func (design Design) ComputeSuccess(adversaryDrops bool) float64 {
-	return design.Parameters.Fanout.PathProbability(design.Network.getHopSuccess(adversaryDrops))
-}
-
-// computeWindowSuccess is ComputeSuccess for a window.
-func (design Design) computeWindowSuccess(adversaryDrops bool) (success float64) {
 	parameters, hopSuccess := design.Parameters, design.Network.getHopSuccess(adversaryDrops)
-	stemSuccess := math.Pow(hopSuccess, float64(parameters.MergeLayer-1))
-	tailSuccess := hopSuccess * parameters.Fanout[parameters.MergeLayer:].PathProbability(hopSuccess)
-	minCount, maxCount := parameters.GetMinCopyCount(), parameters.GetMaxCopyCount()
-	for count := minCount; count <= maxCount; count++ {
-		success += tailSuccess * computeAtLeastOne(stemSuccess, count*parameters.Fanout[0]) / float64(maxCount-minCount+1)
+	success := parameters.ComputeTreeSuccess(hopSuccess)
+	if parameters.MergeLayer != 0 {
+		// A sender adds the twin of the relay that it draws, even if the bitmap leaves that twin out.
+		pairLayerCount := float64(parameters.Fanout.LayerCount() + 1 - int(parameters.MergeLayer))
+		success *= math.Pow(1-(1-hopSuccess)*hopSuccess*design.Network.getAbsentShare(), pairLayerCount)
 	}
 	return success
 }
 
-// computeCovertSuccess is computeWindowSuccess against colluders that drop delayed copies and
-// cells of which several copies merge, and withhold the releases that they can read.
-func (design Design) computeCovertSuccess() (success float64) {
-	parameters, hopSuccess, colluderShare := design.Parameters, design.Network.getHopSuccess(false), design.Network.getRelayShares().adversarial
-	delayedShare := 1 - 1/float64(parameters.MergeWindow)
-	stemSuccess := math.Pow(hopSuccess, float64(parameters.MergeLayer-1)) * (1 - delayedShare*computeAtLeastOne(colluderShare, 2))
-	tailSuccess := hopSuccess * parameters.Fanout[parameters.MergeLayer:].PathProbability(hopSuccess) * (1 - parameters.Fanout.ComputeWithheldShare(colluderShare))
-	minCount, maxCount := parameters.GetMinCopyCount(), parameters.GetMaxCopyCount()
-	for count := minCount; count <= maxCount; count++ {
-		copyCount := count * parameters.Fanout[0]
-		mergeSuccess := (1-colluderShare)*computeAtLeastOne(stemSuccess, copyCount) + colluderShare*shape.ComputeBinomial(copyCount, 1, stemSuccess)
-		success += tailSuccess * mergeSuccess / float64(maxCount-minCount+1)
+// computeCovertSuccess is ComputeSuccess against colluders that drop every copy and merged cell that no probe resembles,
+// and withhold the tips that they can read.
+func (design Design) computeCovertSuccess() float64 {
+	tree, policy := design.getLeakTree(), leak.Policy{}
+	if tree.MergeLayer != 0 {
+		policy.StemDropCount, policy.Threshold = leak.MaxStemDropCount, tree.MaxCopyCount
 	}
-	return success
+	attacker := leak.NewAttacker(tree, design.Network.toLeakNetwork())
+	return design.ComputeSuccess(false) * (1 - attacker.NewAttack(policy).FailureShare) * (1 - attacker.GetWithheldShare())
 }
 
-// ComputeBurstSize returns the attempts per burst, when the adversary either
-// drops or relays everything.
-func (design Design) ComputeBurstSize(adversaryDrops bool) int {
-	failure := 1 - design.ComputeSuccess(adversaryDrops)
-	size := 1
-	for size < int(design.Parameters.MaxBurstSize) && math.Pow(failure, float64(size)) > design.BurstFailureTarget {
-		size++
+// getBurstSize returns the attempts of a tip's burst after failedBurstCount failed ones, as package outbox chooses them.
+func (design Design) getBurstSize(failedBurstCount int, traffic Traffic, adversaryDrops bool) int {
+	parameters, hopSuccess := design.Parameters, design.Network.getHopSuccess(adversaryDrops)
+	if parameters.MergeLayer == 0 {
+		return outbox.ComputeBurstSize(parameters, hopSuccess)
 	}
-	return size
+	size := min(max(failedBurstCount, 1), int(parameters.MaxBurstSize))
+	if traffic == TrafficChannel || traffic == TrafficConversation {
+		return size
+	}
+	// A single tip overlaps only as many attempts as it takes for one to be released.
+	return int(min(float64(size), math.Round(1/parameters.ComputeTreeSuccess(hopSuccess))))
 }
 
-// computeMeanAttemptCount returns the attempts sent per broadcast. Bursts are
+// computeMeanAttemptCount returns the attempts sent per single tip. Bursts are
 // never cancelled, so the attempts after the first success count too.
 func (design Design) computeMeanAttemptCount(adversaryDrops bool) float64 {
-	burstSize := design.ComputeBurstSize(adversaryDrops)
+	burstSize := design.getBurstSize(0, TrafficOneShot, adversaryDrops)
 	return float64(burstSize) / computeAtLeastOne(design.ComputeSuccess(adversaryDrops), burstSize)
 }
 
-// computeMixSize returns the mean number of cells from honest senders that are
-// addressed to one relay of layer. The adversary subtracts its own cells from a
-// batch, and offline peers send none.
-func (design Design) computeMixSize(layer int) float64 {
-	parameters, peerCount := design.Parameters, design.Network.PeerCount
-	treeCount := float64(peerCount * int(parameters.TreesPerRound))
-	plannedCount := treeCount * parameters.GetMeanWidth(layer, peerCount)
-	poolSize := max(plannedCount/float64(parameters.BatchSize), float64(parameters.MinPoolSize))
-	return treeCount * design.computeWidth(layer, 0) / poolSize * design.Network.getHonestShare()
+func (design Design) getLeakTree() leak.Tree {
+	return design.Parameters.NewLeakTree(design.Network.PeerCount)
 }
 
-// computeWidth returns the mean cells of one tree in layer, if messageShare of the trees carry a
-// one-shot broadcast. The others are cover, which thins out and whose windows merge.
-func (design Design) computeWidth(layer int, messageShare float64) float64 {
-	parameters := design.Parameters
-	coverShare := parameters.GetCoverShare(layer, design.Network.PeerCount)
-	if parameters.MergeLayer != 0 && layer > int(parameters.MergeLayer) {
-		coverShare *= 1 - parameters.GetMergedShare() + 1/float64(parameters.Fanout[0]*int(parameters.MergeWindow))
+// findLimit returns the longest conversation of which colluders name at most namedShare of the senders.
+func (design Design) findLimit(namedShare float64) leak.Limit {
+	return leak.FindLimit(design.getLeakTree(), design.Network.toLeakNetwork(), namedShare, roster.ConversationShare)
+}
+
+// estimateRetriedShare returns how often colluders name the sender of a single tip with burstCount bursts, if they
+// have made each as large as they can.
+func (design Design) estimateRetriedShare(exposure *leak.Exposure, burstCount int) float64 {
+	attemptCount, maxSize := 0, int(design.Parameters.MaxBurstSize)
+	for failedCount := range burstCount {
+		if design.Parameters.MergeLayer == 0 {
+			attemptCount += maxSize
+		} else {
+			attemptCount += design.getBurstSize(failedCount, TrafficChannel, true)
+		}
 	}
-	return (messageShare + (1-messageShare)*coverShare) * float64(parameters.Fanout.Width(layer))
+	return exposure.EstimateNamedShare(attemptCount, design.Network.getOnlineShare())
 }

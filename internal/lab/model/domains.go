@@ -15,7 +15,7 @@ func (analysis Analysis) ComputeBurstFailure(attemptCount, domainCount int) (flo
 		return 0, err
 	}
 	computeFailure := func(downShare float64) float64 {
-		success := analysis.Fanout.PathProbability((1 - downShare) * (1 - analysis.Adversary))
+		success := analysis.parameters.ComputeTreeSuccess((1 - downShare) * (1 - analysis.Adversary))
 		return math.Pow(1-success, float64(attemptCount))
 	}
 	if domainCount == 0 || analysis.Faulty == 0 || analysis.Faulty == 1 {

@@ -52,7 +52,7 @@ type latencyModel struct {
 // Traffic is the kind of broadcast whose latency is asked for.
 type Traffic int
 
-// The kinds of traffic. Under a merge all travel in windows, and otherwise in bursts of trees.
+// The kinds of traffic.
 const (
 	TrafficOneShot Traffic = iota
 	TrafficChannel
@@ -67,11 +67,13 @@ func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latenc
 		design = design.settle()
 	}
 	parameters := design.Parameters
-	burstSize := design.ComputeBurstSize(adversaryDrops)
 	model := latencyModel{
 		success:      design.ComputeSuccess(adversaryDrops),
-		getBurstSize: func(int) int { return burstSize },
+		getBurstSize: func(failedBurstCount int) int { return design.getBurstSize(failedBurstCount, traffic, adversaryDrops) },
 		roundSeconds: roster.ToDuration(parameters.RoundMs).Seconds(),
+	}
+	if traffic == TrafficConversation && adversaryDrops {
+		model.success = design.computeCovertSuccess()
 	}
 	if traffic == TrafficQuiet {
 		model.roundSeconds *= float64(parameters.GetQuietStride())
@@ -80,27 +82,11 @@ func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latenc
 		design.Network.BroadcastRate = 0
 	}
 	releaseSeconds := schedule.NewTimetable(parameters).TreeDuration().Seconds()
-	treeCount := design.computeMeanAttemptCount(adversaryDrops)
-	if parameters.MergeLayer != 0 {
-		model.success, model.getBurstSize = design.computeWindowSuccess(adversaryDrops), parameters.CountChannelWindows
-		if traffic == TrafficConversation && adversaryDrops {
-			model.success = design.computeCovertSuccess()
-		}
-		if traffic == TrafficChannel || traffic == TrafficConversation {
-			model.success *= parameters.GetSentShare()
-		} else {
-			// A one-shot broadcast skips no window, and overlaps only as many as it takes for one to be released.
-			maxCount := int(min(math.Round(1/model.success), float64(parameters.MaxBurstSize)))
-			model.getBurstSize = func(failedBurstCount int) int { return min(parameters.CountChannelWindows(failedBurstCount), maxCount) }
-		}
-		releaseSeconds += float64(parameters.MergeWindow-1) * model.roundSeconds
-		treeCount = parameters.GetMergedShare() * float64(parameters.MergeWindow) / model.success
-	}
 	retrySeconds := releaseSeconds + roster.ToDuration(parameters.RetryDelayMs).Seconds()
 	// A decision that falls on the start of a round is assumed to miss that round.
 	model.pauseRounds = int(retrySeconds/model.roundSeconds + 1e-9)
 	model.fixedSeconds = releaseSeconds + design.Network.GossipSeconds
-	model.serviceSeconds = model.roundSeconds * treeCount / float64(parameters.TreesPerRound)
+	model.serviceSeconds = model.roundSeconds * design.computeMeanAttemptCount(adversaryDrops) / float64(parameters.TreesPerRound)
 	model.senders = groupSenders(design.Network)
 	return model
 }
@@ -121,18 +107,18 @@ func (model latencyModel) computeTail(seconds float64) float64 {
 	}
 }
 
-// computeWaitTail returns the probability that a broadcast waits longer than
-// seconds for its first attempt. Each sender is an M/D/1 queue, approximated by
-// an exponential wait of the same mean. Every broadcast of a saturated sender
-// counts as late, although a real node refuses some of them as busy.
-func (model latencyModel) computeWaitTail(seconds float64) float64 {
-	alignmentTail := max(0, 1-seconds/model.roundSeconds)
-	queueSeconds := max(0, seconds-model.roundSeconds/2)
-	tail := 0.0
+// computeWaitTail returns the probability that a broadcast waits longer than seconds for its first attempt: for the next
+// round, and then for a geometric number of earlier broadcasts. That number has the mean of a slotted M/D/1 queue. Every
+// broadcast of a saturated sender counts as late, although a real node refuses some of them as busy.
+func (model latencyModel) computeWaitTail(seconds float64) (tail float64) {
 	for _, group := range model.senders {
 		utilization := min(1, group.senderRate*model.serviceSeconds)
-		queueTail := math.Exp(-2 * (1 - utilization) * queueSeconds / model.serviceSeconds)
-		tail += group.trafficShare * ((1-utilization)*alignmentTail + utilization*queueTail)
+		queuedShare, reachedShare := utilization/(2-utilization), 1.0
+		for slackSeconds := seconds; slackSeconds > 0 && reachedShare > 1e-9; slackSeconds -= model.serviceSeconds {
+			tail += group.trafficShare * reachedShare * (1 - queuedShare) * max(0, 1-slackSeconds/model.roundSeconds)
+			reachedShare *= queuedShare
+		}
+		tail += group.trafficShare * reachedShare
 	}
 	return tail
 }

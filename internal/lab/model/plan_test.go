@@ -2,15 +2,25 @@ package model
 
 import (
 	"math"
-	"math/bits"
 	"reflect"
 	"strings"
 	"testing"
 
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 )
+
+// newTestDesign returns a design that does not depend on the product's defaults.
+func newTestDesign(fanout shape.Fanout, maxBurstSize uint32) Design {
+	return Design{
+		Network: Network{PeerCount: 50_000, AdversaryShare: 0.2, OfflineShare: 0.1, RevealedShare: 1, GossipSeconds: 2.5},
+		Parameters: roster.Parameters{Fanout: fanout, Scalars: roster.Scalars{
+			TreesPerRound: 1, MaxBroadcastRate: 500,
+			BatchSize: 64, MinPoolSize: 24, RoundMs: 1000, SlotMs: 400, BranchSlotMs: 300, GuardMs: 150,
+			ParityFragments: 1, MaxBurstSize: maxBurstSize, RetryDelayMs: 4000,
+		}},
+	}
+}
 
 func TestLatencyFollowsBurstSchedule(t *testing.T) {
 	design := newTestDesign(shape.Fanout{2, 1, 1, 1, 2, 2}, 3)
@@ -30,40 +40,37 @@ func TestSaturatedSendersCountAsLate(t *testing.T) {
 	checkClose(t, "p99", design.ComputeLatencyQuantile(0.99, TrafficOneShot, true), MaxLatencySeconds, 0)
 }
 
-func TestWindowAndQuietPaceAddTheirRounds(t *testing.T) {
+func TestIdleSenderWaitsHalfARoundOrHalfAStride(t *testing.T) {
 	design := newPromisedDesign(roster.NewDefaultParameters(50_000), 50_000)
 	design.Network.BroadcastRate, design.Network.HopLoss, design.Network.ExcludedShare = 0, 0, 1
-	design.Parameters.WindowSkipPercent = 0
 	parameters := design.Parameters
 	roundSeconds := roster.ToDuration(parameters.RoundMs).Seconds()
-	unmerged, windowRounds := design, float64(parameters.MergeWindow-1)
-	unmerged.Parameters.MergeLayer = 0
-	median := unmerged.ComputeLatencyQuantile(0.5, TrafficOneShot, false) + windowRounds*roundSeconds
+	slotSeconds := float64(parameters.FirstSlotMs+uint32(parameters.Fanout.LayerCount()-1)*parameters.SlotMs) / 1000
+	median := roundSeconds/2 + slotSeconds + design.Network.GossipSeconds
 	checkClose(t, "median of a one-shot broadcast", design.ComputeLatencyQuantile(0.5, TrafficOneShot, false), median, 0.02)
-	checkClose(t, "median in a channel", design.ComputeLatencyQuantile(0.5, TrafficChannel, false), median, 0.02)
-	checkClose(t, "median when quiet", design.ComputeLatencyQuantile(0.5, TrafficQuiet, false),
-		median+float64(parameters.QuietSkipCount)*roundSeconds*(0.5+windowRounds), 0.02)
+	checkClose(t, "median when quiet", design.ComputeLatencyQuantile(0.5, TrafficQuiet, false), median+float64(parameters.QuietSkipCount)*roundSeconds/2, 0.02)
 }
 
 func TestCellTrafficAndSlots(t *testing.T) {
 	design := newTestDesign(shape.Fanout{3, 1, 1, 1, 1, 2}, 1)
 	// A cell of about 4.85 kB travels as 5 datagrams with a quarter of it each.
 	const cellMbits = 5 * (4850/4 + 62) * 8 / 1e6
-	checkClose(t, "cell Mbit/s", design.ComputeCellMbps(), (21+6*pathProbeShare)*cellMbits, 0.03)
+	checkClose(t, "cell Mbit/s", design.ComputeCellMbps(), (21+6*pathProbeRate)*cellMbits, 0.03)
 	// 128 + 1.5√128 cells of 53 kbit take under 380 ms at 20 Mbit/s; twice as many leaf cells take under 720 ms.
 	if fitted := fitSlots(design.Parameters, 128, 20); fitted.SlotMs != 530 || fitted.BranchSlotMs != 340 {
 		t.Errorf("slots are %d and %d ms; expected 530 and 340", fitted.SlotMs, fitted.BranchSlotMs)
 	}
 	design.Parameters.ThinningLayer = 3
-	checkClose(t, "thinned cell Mbit/s", design.ComputeCellMbps(), (9+1.5+0.75+0.75+6*pathProbeShare)*cellMbits, 0.03)
+	checkClose(t, "thinned cell Mbit/s", design.ComputeCellMbps(), (9+1.5+0.75+0.75+6*pathProbeRate)*cellMbits, 0.03)
 }
 
 func newTestRequest() Request {
 	return Request{
-		Network: newPromisedDesign(roster.Parameters{}, 50_000).Network, PayloadSize: 4096, UplinkMbps: 20,
-		MaxCellMbps: 0.85, MaxQuietMbps: 0.3, MaxIngressRatio: 1.25, MaxP99Seconds: 5, MaxChannelP90Seconds: 12,
+		Network: NewPromisedNetwork(50_000), PayloadSize: 4096, UplinkMbps: 20,
+		MaxCellMbps: 2.1, MaxQuietMbps: 0.3, MaxIngressRatio: 1.6, MaxP99Seconds: 5, MaxChannelP90Seconds: 12,
 		ChannelLength: 32, MaxNamedShare: 0.1, MaxLinkedNamedShare: 0.3,
-		BatchSizes: []int{20}, BurstSizes: []int{4}, TrialCount: 1000, Seed: 1,
+		Fanouts:    []shape.Fanout{newPaths(10, 12), newPaths(8, 10), newPaths(3, 11), {2, 1, 1, 1, 1, 1, 1, 1, 2}},
+		BatchSizes: []int{14}, BurstSizes: []int{4}, TrialCount: 1000, Seed: 1,
 	}
 }
 
@@ -78,7 +85,7 @@ func mustSearchPlan(t *testing.T, request Request) Plan {
 
 func TestSearchPlanRanksWithinLimits(t *testing.T) {
 	request := newTestRequest()
-	request.MaxP99Seconds = 18
+	request.MaxLinkedNamedShare = 0.05
 	plan := mustSearchPlan(t, request)
 	if plan.Recommended == nil || plan.Recommended.Family != FamilyMerged || !plan.Recommended.MeetsLimits {
 		t.Fatalf("recommendation is %+v; expected a merging tree within the limits", plan.Recommended)
@@ -109,35 +116,15 @@ func TestSearchPlanSaysWhenLinearPathsWin(t *testing.T) {
 	}
 }
 
-func TestSearchPlanBranchesEarlierForLatencyWithoutADirectory(t *testing.T) {
+func TestSearchPlanChoosesFewerLayersForLatencyWithoutADirectory(t *testing.T) {
 	request := newTestRequest()
-	request.Fanouts = []shape.Fanout{{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}, {1, 1, 1, 1, 3, 1, 2, 1, 1, 1}}
-	request.MaxP99Seconds, request.Network.BroadcastRate, request.BurstSizes = 20, 0, []int{6}
-	for index, seconds := range []float64{0, 70} {
+	request.Fanouts = []shape.Fanout{newPaths(8, 12), newPaths(8, 9)}
+	request.MaxP99Seconds, request.Network.BroadcastRate, request.BurstSizes = 20, 0, []int{16}
+	for index, seconds := range []float64{0, 50} {
 		request.MaxUnfilteredP99Seconds = seconds
 		if recommended := mustSearchPlan(t, request).Recommended; recommended == nil || !reflect.DeepEqual(recommended.Fanout, request.Fanouts[index]) {
 			t.Errorf("with a limit of %g s, the recommendation is %+v; expected %s", seconds, recommended, request.Fanouts[index])
 		}
-	}
-}
-
-func TestWithheldShareMatchesEveryAssignmentOfColluders(t *testing.T) {
-	const colluderShare, branchCount = 0.2, 3
-	for tailLength := 1; tailLength <= 3; tailLength++ {
-		expected, relayCount := 0.0, 1+branchCount*tailLength
-		for colluders := range uint(1) << relayCount {
-			isOpened, isBlocked, hasOnlyColludingLeaves := false, true, true
-			for branch := range branchCount {
-				tail := colluders >> (1 + branch*tailLength) % (1 << tailLength)
-				isOpened = isOpened || bits.OnesCount(tail) == tailLength
-				isBlocked, hasOnlyColludingLeaves = isBlocked && tail != 0, hasOnlyColludingLeaves && tail%2 == 1
-			}
-			if count := bits.OnesCount(colluders); hasOnlyColludingLeaves || isOpened && (isBlocked || colluders%2 == 1) {
-				expected += math.Pow(colluderShare, float64(count)) * math.Pow(1-colluderShare, float64(relayCount-count))
-			}
-		}
-		fanout := shape.Fanout{1, branchCount, 1, 1}[:1+tailLength]
-		checkClose(t, "withheld share of "+fanout.String(), fanout.ComputeWithheldShare(colluderShare), expected, 1e-9)
 	}
 }
 
@@ -152,18 +139,12 @@ func TestSearchPlanReportsInfeasibleLimits(t *testing.T) {
 
 func TestSearchPlanNamesTheBindingConstraint(t *testing.T) {
 	request := newTestRequest()
-	request.Fanouts = []shape.Fanout{{1, 1, 1, 1, 1, 1, 1, 1, 1, 3}}
-	request.MaxCellMbps, request.MaxQuietMbps, request.MaxIngressRatio, request.MaxP99Seconds = 100, 100, 100, 100
-	request.MaxChannelP90Seconds = 120
+	request.Fanouts = []shape.Fanout{newPaths(8, 10), newPaths(8, 11), newPaths(8, 12)}
+	request.MaxP99Seconds, request.MaxChannelP90Seconds = 100, 100
 	if plan := mustSearchPlan(t, request); plan.BindingConstraint != "" {
 		t.Errorf("%s binds; expected no constraint", plan.BindingConstraint)
 	}
-	// The window is as long as the channel's latency permits, in rounds as short as the traffic permits.
-	request.MaxIngressRatio, request.MaxChannelP90Seconds = 1.25, 9
-	if plan := mustSearchPlan(t, request); plan.BindingConstraint != "ingress" {
-		t.Errorf("the binding constraint is %q; expected ingress", plan.BindingConstraint)
-	}
-	request.MaxIngressRatio, request.MaxChannelP90Seconds, request.MaxQuietMbps = 100, 4.5, 0.3
+	request.MaxChannelP90Seconds = 3.7
 	if plan := mustSearchPlan(t, request); plan.BindingConstraint != "channel-p90-s" {
 		t.Errorf("the binding constraint is %q; expected channel-p90-s", plan.BindingConstraint)
 	}
@@ -182,17 +163,6 @@ func TestSearchPlanRejectsInvalidRequests(t *testing.T) {
 		change(&request)
 		if _, err := SearchPlan(request); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v; expected it to contain %q", err, expected)
-		}
-	}
-}
-
-func TestBurstSizeMatchesOutbox(t *testing.T) {
-	design := newTestDesign(shape.Fanout{3, 1, 1, 1, 1, 2}, 6)
-	design.BurstFailureTarget = outbox.TargetBurstFailure
-	for _, design.Network.AdversaryShare = range []float64{0, 0.05, 0.1, 0.15, 0.2, 0.4} {
-		expected := outbox.ComputeBurstSize(design.Parameters, design.Network.getRelayShares().honest)
-		if actual := design.ComputeBurstSize(true); actual != expected {
-			t.Errorf("burst size is %d in %+v; the outbox uses %d", actual, design.Network, expected)
 		}
 	}
 }

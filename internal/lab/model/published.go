@@ -3,13 +3,14 @@
 //
 // Analyze implements the formulas of Alexander Mozeika, "Communication on
 // Trees" (Logos LIP 187). The rest extends them to Treecast's rounds, batches
-// and bursts. docs/model.md describes the assumptions.
+// and bursts, and takes exposure from package leak. docs/model.md describes the assumptions.
 package model
 
 import (
 	"fmt"
 	"math"
 
+	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 )
 
@@ -35,10 +36,33 @@ type Analysis struct {
 	// layer's relays share a ciphertext. It is exact without faults, and otherwise
 	// an upper bound, because it also counts relays below a faulty parent.
 	SharedCiphertextFailure float64 `json:"shared_ciphertext_failure"`
+	Thresholds
+
+	parameters roster.Parameters
+}
+
+// Thresholds are shares of faulty relays.
+type Thresholds struct {
+	// CompleteThreshold is (b-1)/b for the root's fan-out b. Beyond it, a complete b-ary tree fails as it gets deeper.
+	CompleteThreshold float64 `json:"complete_threshold"`
+	// At HalfThreshold, half of the attempts of this tree fail.
+	HalfThreshold float64 `json:"half_threshold"`
+}
+
+func computeThresholds(parameters roster.Parameters) Thresholds {
+	const stepCount = 10_000
+	failingStep := searchFirst(0, stepCount, func(step int) bool { return parameters.ComputeTreeSuccess(1-float64(step)/stepCount) <= 0.5 })
+	return Thresholds{1 - 1/float64(parameters.Fanout[0]), float64(failingStep) / stepCount}
 }
 
 // Analyze evaluates the published model and its shared-ciphertext correction.
 func Analyze(fanout shape.Fanout, faultyShare, adversaryShare float64) (Analysis, error) {
+	return AnalyzeTree(roster.Parameters{Fanout: fanout}, faultyShare, adversaryShare)
+}
+
+// AnalyzeTree is Analyze for a tree that may merge. If it does, parameters must be valid.
+func AnalyzeTree(parameters roster.Parameters, faultyShare, adversaryShare float64) (Analysis, error) {
+	fanout := parameters.Fanout
 	if err := fanout.Validate(); err != nil {
 		return Analysis{}, err
 	}
@@ -46,19 +70,32 @@ func Analyze(fanout shape.Fanout, faultyShare, adversaryShare float64) (Analysis
 		return Analysis{}, err
 	}
 	workingShare := 1 - faultyShare
-	anyPath := fanout.PathProbability(workingShare)
-	honestPath := fanout.PathProbability(workingShare * (1 - adversaryShare))
-	return Analysis{
+	anyPath := parameters.ComputeTreeSuccess(workingShare)
+	honestPath := parameters.ComputeTreeSuccess(workingShare * (1 - adversaryShare))
+	analysis := Analysis{
 		Fanout:                      fanout,
 		Faulty:                      faultyShare,
 		Adversary:                   adversaryShare,
 		RelayCount:                  fanout.RelayCount(),
 		BroadcastFailure:            1 - anyPath,
-		AnonymityFailure:            fanout.PathProbability(workingShare * adversaryShare),
+		AnonymityFailure:            parameters.ComputeTreeSuccess(workingShare * adversaryShare),
 		AdversarialBroadcastFailure: anyPath - honestPath,
 		DroppingFailure:             1 - honestPath,
 		SharedCiphertextFailure:     computeSharedCiphertextFailure(fanout, workingShare*adversaryShare),
-	}, nil
+		Thresholds:                  computeThresholds(parameters),
+		parameters:                  parameters,
+	}
+	if mergeLayer := int(parameters.MergeLayer); mergeLayer != 0 {
+		stems := parameters
+		stems.Fanout, analysis.SharedCiphertextFailure = fanout[:mergeLayer], 1
+		analysis.RelayCount = roster.DecoyLayer*fanout[0] + (mergeLayer-1-roster.DecoyLayer)*parameters.GetMaxCopyCount() + roster.PairSize
+		for layer := mergeLayer + 1; layer <= fanout.LayerCount(); layer++ {
+			analysis.RelayCount += parameters.CountRelays(layer)
+			analysis.SharedCiphertextFailure *= computeAtLeastOne(workingShare*adversaryShare, parameters.CountRelays(layer))
+		}
+		analysis.SharedCiphertextFailure *= stems.ComputeTreeSuccess(workingShare * adversaryShare)
+	}
+	return analysis, nil
 }
 
 func computeSharedCiphertextFailure(fanout shape.Fanout, adversaryShare float64) float64 {

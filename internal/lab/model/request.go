@@ -29,7 +29,7 @@ type Request struct {
 	MaxConversationP99Seconds float64 `json:"conversation_p99_s"`
 	// MaxUnfilteredP99Seconds is MaxP99Seconds for pools that leave out nobody, or 0 for no limit.
 	MaxUnfilteredP99Seconds float64 `json:"p99_unfiltered_s"`
-	// ChannelLength is the length whose exposure the plan minimizes.
+	// ChannelLength is the length of a conversation that the plan should reach.
 	ChannelLength int `json:"channel_length"`
 	// MaxNamedShare limits the exposure of one-shot broadcasts.
 	MaxNamedShare float64 `json:"named"`
@@ -39,7 +39,7 @@ type Request struct {
 	Fanouts    []shape.Fanout `json:"fanouts,omitempty"`
 	BatchSizes []int          `json:"batch_sizes"`
 	BurstSizes []int          `json:"burst_sizes"`
-	// TrialCount is the number of senders behind each reported estimate of traces.
+	// TrialCount divided by trialDivisor channels are sampled for each candidate.
 	TrialCount int    `json:"trials"`
 	Seed       uint64 `json:"seed"`
 }
@@ -107,7 +107,7 @@ var constraints = []constraint{
 		}},
 	{"conversation-p99-s", func(request *Request) *float64 { return &request.MaxConversationP99Seconds },
 		func(request Request, design Design) bool {
-			return request.MaxConversationP99Seconds == 0 || design.Parameters.MergeLayer == 0 ||
+			return request.MaxConversationP99Seconds == 0 ||
 				newLatencyModel(design, TrafficConversation, true).computeTail(request.MaxConversationP99Seconds) <= 0.01
 		}},
 	{"p99-unfiltered-s", func(request *Request) *float64 { return &request.MaxUnfilteredP99Seconds },

@@ -8,37 +8,40 @@ import (
 	"sort"
 	"sync"
 
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 )
 
 // Bounds of the search space.
 const (
-	maxSearchLayerCount = 13
+	maxSearchLayerCount = 14
 	maxSenderChildCount = 6
 	maxLeafCount        = 4
 	maxCompleteWidth    = 256
-	// maxTailLength is the most layers after a merge.
-	maxTailLength     = 4
-	maxQuietSkipCount = 7
+	minMergedLayerCount = 9
+	maxPairLayerCount   = 3
+	// minCopyCount is the fewest copies with which under 1% of the attempts lose all.
+	minCopyCount      = 2
+	maxQuietSkipCount = 15
 	// maxLeafLoss is the share of attempts whose leaves may all collude.
-	maxLeafLoss = 0.02
+	maxLeafLoss = 0.06
 	maxRoundMs  = 60_000
 	minRoundMs  = 50
+	// retryDelayFactor times the time of gossip to 99% of the peers covers the last of them.
+	retryDelayFactor = 1.8
 )
 
 var (
-	searchedWindows        = []uint32{6, 8, 10, 14, 20}
-	searchedCopyCounts     = []uint32{1, 2, 3}
-	searchedSkipPercents   = []uint32{0, 5, 10}
-	searchedThinningLayers = []uint32{0, 3, 4, 5}
-	// searchedSubtrees branch before the last relay, and follow a single path.
-	searchedSubtrees = []shape.Fanout{{3, 1}, {3, 1, 1}, {2, 2}, {2, 2, 1}, {2, 1, 2}, {3, 1, 2, 1, 1, 1}}
+	searchedRootCellCounts = []int{6, 8, 10, 12}
+	searchedMaxCopyCounts  = []uint32{4, 6}
+	searchedThinningLayers = []uint32{5, 6}
 )
 
-// listFanouts returns complete trees, paths from the sender that may branch at their last relay,
-// and single paths that end in one of searchedSubtrees.
+func newPaths(pathCount, layerCount int) shape.Fanout {
+	return slices.Concat(shape.Fanout{pathCount}, slices.Repeat(shape.Fanout{1}, layerCount-1))
+}
+
+// listFanouts returns complete trees, paths from the sender that may branch at their last relay, and paths that can merge.
 func listFanouts() (fanouts []shape.Fanout) {
 	for layerCount := 2; layerCount <= maxSearchLayerCount; layerCount++ {
 		for childCount := 2; childCount <= maxSenderChildCount; childCount++ {
@@ -46,15 +49,14 @@ func listFanouts() (fanouts []shape.Fanout) {
 				fanouts = append(fanouts, slices.Repeat(shape.Fanout{childCount}, layerCount))
 			}
 		}
-		for _, subtree := range searchedSubtrees {
-			if stemLength := layerCount - subtree.LayerCount(); stemLength > 1 {
-				fanouts = append(fanouts, slices.Concat(slices.Repeat(shape.Fanout{1}, stemLength), subtree))
+		for pathCount := 1; layerCount > 2 && pathCount < searchedRootCellCounts[0]; pathCount++ {
+			for leafCount := 1; leafCount <= maxLeafCount; leafCount++ {
+				fanouts = append(fanouts, append(newPaths(pathCount, layerCount-1), leafCount))
 			}
 		}
-		for pathCount := 1; layerCount > 2 && pathCount <= maxSenderChildCount; pathCount++ {
-			for leafCount := 1; leafCount <= maxLeafCount; leafCount++ {
-				stem := slices.Repeat(shape.Fanout{1}, layerCount-2)
-				fanouts = append(fanouts, slices.Concat(shape.Fanout{pathCount}, stem, shape.Fanout{leafCount}))
+		for _, rootCellCount := range searchedRootCellCounts {
+			if layerCount >= minMergedLayerCount {
+				fanouts = append(fanouts, newPaths(rootCellCount, layerCount))
 			}
 		}
 	}
@@ -63,39 +65,38 @@ func listFanouts() (fanouts []shape.Fanout) {
 
 // listMerges returns the valid variants of parameters, with and without a merge.
 func listMerges(parameters roster.Parameters) []roster.Parameters {
-	variants, layerCount := []roster.Parameters{parameters}, uint32(parameters.Fanout.LayerCount())
-	// A window sends several copies by itself, so further root copies would only add traffic.
-	isSinglePath := parameters.Fanout[0] == 1
-	for tailLength := uint32(1); isSinglePath && tailLength <= min(maxTailLength, layerCount-1); tailLength++ {
-		parameters.MergeLayer = layerCount - tailLength
-		for _, parameters.MergeWindow = range searchedWindows {
-			for _, parameters.MinCopyCount = range searchedCopyCounts {
-				for _, parameters.WindowSkipPercent = range searchedSkipPercents {
-					variants = append(variants, parameters)
-				}
+	layerCount := uint32(parameters.Fanout.LayerCount())
+	parameters.MergeLayer, parameters.ThinningLayer = 0, 0
+	if layerCount > searchedThinningLayers[0] {
+		parameters.ThinningLayer = searchedThinningLayers[0]
+	}
+	variants := []roster.Parameters{parameters}
+	parameters.MinCopyCount = minCopyCount
+	for pairLayerCount := uint32(2); pairLayerCount <= min(maxPairLayerCount, layerCount) && parameters.Fanout[0] >= searchedRootCellCounts[0]; pairLayerCount++ {
+		parameters.MergeLayer = layerCount + 1 - pairLayerCount
+		for _, parameters.MaxCopyCount = range searchedMaxCopyCounts {
+			for _, parameters.ThinningLayer = range searchedThinningLayers {
+				variants = append(variants, parameters)
 			}
 		}
 	}
 	return slices.DeleteFunc(variants, func(variant roster.Parameters) bool { return variant.Validate() != nil })
 }
 
-// listDesigns returns the variants of fanout whose slots are fitted, but not yet their rounds.
-func (request Request) listDesigns(fanout shape.Fanout) (designs []Design) {
-	// A leaf can tell a broadcast from a probe, so the monitor never detects its drops.
-	leafLoss := math.Pow(request.Network.getRelayShares().adversarial, float64(fanout.Width(fanout.LayerCount())))
-	if request.Network.DetectedShare > 0 && leafLoss > maxLeafLoss {
-		return nil
-	}
-	parameters := roster.NewDefaultParameters(max(request.Network.PeerCount, roster.MinAnonymousMemberCount))
-	parameters.Fanout, parameters.MergeLayer = fanout, 0
-	for _, parameters.ThinningLayer = range searchedThinningLayers {
+// listDesigns returns the variants of base with fanout whose slots are fitted, but not yet their rounds.
+func (request Request) listDesigns(base roster.Parameters, fanout shape.Fanout) (designs []Design) {
+	base.Fanout = fanout
+	base.RetryDelayMs = max(100*uint32(math.Ceil(10*retryDelayFactor*request.Network.GossipSeconds)), base.RetryDelayMs)
+	for _, parameters := range listMerges(base) {
+		// A leaf can tell a broadcast from a probe, so the monitor never detects its drops.
+		leafLoss := math.Pow(request.Network.getRelayShares().adversarial, float64(parameters.CountRelays(fanout.LayerCount())))
+		if request.Network.DetectedShare > 0 && leafLoss > maxLeafLoss {
+			continue
+		}
 		for _, batchSize := range request.BatchSizes {
 			for _, burstSize := range request.BurstSizes {
 				parameters.BatchSize, parameters.MaxBurstSize = uint32(batchSize), uint32(burstSize)
-				fitted := fitSlots(parameters, request.Network.getCrowding()*float64(batchSize), request.UplinkMbps)
-				for _, variant := range listMerges(fitted) {
-					designs = append(designs, Design{request.Network, variant, outbox.TargetBurstFailure})
-				}
+				designs = append(designs, Design{request.Network, fitSlots(parameters, float64(batchSize), request.UplinkMbps)})
 			}
 		}
 	}
@@ -124,36 +125,31 @@ func searchFirst(low, high int, isEnough func(int) bool) int {
 	return low + sort.Search(high-low, func(offset int) bool { return isEnough(low + offset) })
 }
 
-// screening is a design with its exposure by the leak budget.
+// screening is a design with fitted rounds, and the length of its conversations.
 type screening struct {
-	design Design
-	// namedShare is that of a channel of Request.ChannelLength.
-	namedShare float64
+	design   Design
+	tipCount float64
 }
 
-// screenDesigns returns every design, in order of increasing exposure.
+// screenDesigns returns every design, starting with the longest conversations.
 func (request Request) screenDesigns() []screening {
-	fanouts, network := request.Fanouts, request.Network
+	fanouts, base := request.Fanouts, roster.NewDefaultParameters(max(request.Network.PeerCount, roster.MinAnonymousMemberCount))
 	if len(fanouts) == 0 {
 		fanouts = listFanouts()
 	}
 	screenings := slices.Concat(mapInParallel(fanouts, func(fanout shape.Fanout) (screenings []screening) {
-		for _, design := range request.listDesigns(fanout) {
-			leak := design.Parameters.ComputeLeak(network.getRelayShare())
-			// Unlike their sum, the two terms still rank designs that name nearly every sender.
-			traceShare := leak.TraceShare * float64(request.ChannelLength)
-			leak.TraceShare = 0
-			namedShare := leak.EstimateNamedShare(float64(request.ChannelLength), network.PeerCount, roster.ConversationShare) + traceShare
-			screenings = append(screenings, screening{design, namedShare})
+		for _, design := range request.listDesigns(base, fanout) {
+			design = request.fitRounds(design)
+			screenings = append(screenings, screening{design, design.findLimit(request.MaxLinkedNamedShare).TipCount})
 		}
 		return screenings
 	})...)
-	slices.SortStableFunc(screenings, func(a, b screening) int { return cmp.Compare(a.namedShare, b.namedShare) })
+	slices.SortStableFunc(screenings, func(a, b screening) int { return cmp.Compare(b.tipCount, a.tipCount) })
 	return screenings
 }
 
 // findBest returns the first count screenings of family that meet the limits on traffic and
-// latency, one for each fanout, with fitted rounds.
+// latency, one for each fanout.
 func (request Request) findBest(screenings []screening, family Family, count int) (found []screening) {
 	for _, next := range screenings {
 		hasSameFanout := func(other screening) bool {
@@ -162,7 +158,7 @@ func (request Request) findBest(screenings []screening, family Family, count int
 		if len(found) == count || GetFamily(next.design.Parameters) != family || slices.ContainsFunc(found, hasSameFanout) {
 			continue
 		}
-		if next.design = request.fitRounds(next.design); request.findViolation(next.design) == nil {
+		if request.findViolation(next.design) == nil {
 			found = append(found, next)
 		}
 	}

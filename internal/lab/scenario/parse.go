@@ -58,6 +58,9 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 	}); err != nil {
 		return nil, err
 	}
+	if firstPass.Parameters.MaxChannelLength != 0 {
+		scenario.Parameters.NotAnonymous = 1 // Nodes otherwise end channels at the limit of their leak budget.
+	}
 	if err := scenario.fillListDefaults(document); err != nil {
 		return nil, err
 	}

@@ -89,14 +89,9 @@ func listBurstSizes(burstSize, treeLimit int) (sizes []int) {
 	return sizes
 }
 
-// fitBurstSizes returns the likeliest sizes of a tip's bursts. The tree limit depends on bitmaps, which the log lacks.
+// fitBurstSizes returns the likeliest sizes of a tip's bursts.
 func (a *analysis) fitBurstSizes(broadcasts []broadcast) []int {
 	treeLimits, best, bestScore := []int{math.MaxInt}, []int{1}, math.Inf(-1)
-	if a.Roster.IsLarge() && a.mergeLayer != 0 {
-		for absentPercent := 0; absentPercent <= 50; absentPercent += 5 {
-			treeLimits = append(treeLimits, a.Roster.GetSingleTipLimits(float64(absentPercent)/100).MaxTreeCount)
-		}
-	}
 	for _, treeLimit := range slices.Compact(treeLimits) {
 		for burstSize := 1; burstSize <= min(int(a.Roster.Parameters.MaxBurstSize), treeLimit); burstSize++ {
 			sizes, score := listBurstSizes(burstSize, treeLimit), 0.0
@@ -177,7 +172,7 @@ func (a *analysis) computeWindowLikelihood(sightings []uint64, start uint64) flo
 // computeOverlapLikelihood is computeWindowLikelihood for bursts of several windows. Their rounds are random,
 // so it takes each round from the first release on to be equally likely.
 func (a *analysis) computeOverlapLikelihood(sightings []uint64, start uint64) float64 {
-	windowCount := a.Roster.GetSingleTipLimits(0).MaxWindowCount
+	windowCount := a.Roster.GetChannelBudget().GetBurstLimit(1)
 	if a.mergeLayer == 0 || windowCount < 2 || len(sightings) == 0 || sightings[0] < start+uint64(a.Roster.Parameters.MergeWindow)-1 {
 		return 0
 	}

@@ -1,0 +1,128 @@
+// Package leak calculates how often colluders name the sender of linked tips. Its attacker adds up, in one score per
+// suspect, the evidence from drops, from chains of colluders, and from traces to the release. Nodes derive their leak
+// budget from it, and docs/model.md states its assumptions.
+package leak
+
+import "math"
+
+const (
+	// naturalHopSuccess is the share of cells that a working relay forwards in time. A higher value makes failures more informative.
+	naturalHopSuccess = 0.995
+	// mixedCellShare of the honest senders' cells are left in a batch after losses and the colluders' drops.
+	mixedCellShare = 0.9
+)
+
+// Tree describes the cells of one attempt.
+type Tree struct {
+	// RootCellCount cells leave the sender. A uniformly random number of them, from MinCopyCount to MaxCopyCount, are copies.
+	RootCellCount, MinCopyCount, MaxCopyCount int
+	// DecoyLayer is the layer in which the other root cells end.
+	DecoyLayer int
+	// MergeLayer is the first layer that all copies share, or 0 if each reaches its own leaves.
+	MergeLayer int
+	// Layers[0] is layer 1.
+	Layers []Layer
+	// BurstSizes has the attempts of each burst of a tip. The last size repeats.
+	BurstSizes []int
+}
+
+// Layer describes the relays of one layer.
+type Layer struct {
+	// Width relays get the ciphertext of one copy.
+	Width int
+	// BatchSize is the mean number of distinct cells at one relay, if every desk sends cover and every relay is listed.
+	BatchSize float64
+	// GroupSize is the number of relays, or of pairs, among which the sender chooses for a given parent.
+	GroupSize float64
+	// CoverShare of the cover trees reach this layer.
+	CoverShare float64
+	// CanOverflow: the layer drops the excess cells of an edge. A colluder in the previous layer, which knows the cell's next
+	// relays, can then fill its honest twin's edges to them. That destroys the cell, or marks it by sparing one edge.
+	CanOverflow bool
+}
+
+// Network describes the desks and the colluders among them.
+type Network struct {
+	// DeskCount includes the colluders. HonestShare of the desks are honest, and OnlineShare are also online.
+	DeskCount, HonestShare, OnlineShare float64
+	// ColluderShare and OfflineShare are shares of all relays.
+	ColluderShare, OfflineShare float64
+	// EligibleShare of the relays are listed in the bitmap. The monitor may have left out those that help colluders most.
+	EligibleShare float64
+	// HiddenLeafShare of the honest leaves release a tip without gossip showing colluders where.
+	HiddenLeafShare float64
+}
+
+// getDrawnShare returns the probability that a drawn relay colludes.
+func (network Network) getDrawnShare() float64 {
+	return min(network.ColluderShare/network.EligibleShare, 1)
+}
+
+func (network Network) countHonestDesks() float64 { return network.DeskCount * network.HonestShare }
+
+// getMixSize returns the number of honest senders' cells among which an honest relay of layer hides one. That is the
+// cell itself and a Poisson number of others, whose geometric mean is about 0.5 above the mean batch.
+func (network Network) getMixSize(layer Layer) float64 {
+	return max(layer.BatchSize*mixedCellShare*network.OnlineShare/network.EligibleShare+0.5, 1)
+}
+
+// layerShares are the probabilities that none, some but not all, and all of a layer's working relays collude.
+type layerShares struct{ honest, mixed, held float64 }
+
+func (network Network) getLayerShares(width int) layerShares {
+	raise := func(share float64) float64 { return math.Pow(share, float64(width)) }
+	colluding := min((1-raise(1-network.ColluderShare))/network.EligibleShare, 1)
+	held := min((raise(network.ColluderShare+network.OfflineShare)-raise(network.OfflineShare))/network.EligibleShare, colluding)
+	return layerShares{1 - colluding, colluding - held, held}
+}
+
+// getStemLength returns the number of layers in which the copies are separate.
+func (tree Tree) getStemLength() int {
+	if tree.MergeLayer == 0 {
+		return len(tree.Layers)
+	}
+	return tree.MergeLayer - 1
+}
+
+func (tree Tree) canOverflowAfter(layer int) bool {
+	return layer < len(tree.Layers) && tree.Layers[layer].CanOverflow
+}
+
+func (tree Tree) getMeanCopyCount() float64 { return float64(tree.MinCopyCount+tree.MaxCopyCount) / 2 }
+
+// computeSurvival returns the probability that a cell crosses layers if nobody drops it on purpose.
+func computeSurvival(layers []Layer) float64 {
+	survival := 1.0
+	for _, layer := range layers {
+		survival *= 1 - math.Pow(1-naturalHopSuccess, float64(layer.Width))
+	}
+	return survival
+}
+
+// computeWithheldShare returns the probability that colluders read a tip at a leaf and keep it from the honest leaves.
+func (tree Tree) computeWithheldShare(network Network) float64 {
+	// heldShare is the probability that no honest relay of the latest layer gets the cell, and colludingShare that it has a colluder.
+	heldShare, colludingShare := 0.0, 0.0
+	for _, layer := range tree.Layers[min(tree.getStemLength(), len(tree.Layers)-1):] {
+		shares := network.getLayerShares(layer.Width)
+		if layer.CanOverflow {
+			heldShare = colludingShare
+		}
+		heldShare, colludingShare = shares.held+shares.mixed*heldShare, 1-shares.honest
+	}
+	if tree.MergeLayer == 0 {
+		return math.Pow(heldShare, float64(tree.MinCopyCount))
+	}
+	return heldShare
+}
+
+// computeAttemptCount returns the mean attempts of a tip, if each fails with probability retryShare.
+func (tree Tree) computeAttemptCount(retryShare float64) (attemptCount float64) {
+	reachedShare, lastIndex := 1.0, len(tree.BurstSizes)-1
+	for _, size := range tree.BurstSizes[:lastIndex] {
+		attemptCount += reachedShare * float64(size)
+		reachedShare *= math.Pow(retryShare, float64(size))
+	}
+	size := float64(tree.BurstSizes[lastIndex])
+	return attemptCount + reachedShare*size/max(1-math.Pow(retryShare, size), 0.01)
+}
