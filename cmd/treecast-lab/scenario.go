@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/lab/adversary/experiment"
 	"treecast/internal/lab/adversary/leak"
@@ -41,6 +45,12 @@ func (flags *scenarioFlags) loadPlan() (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A file can be valid only with the flags, and then has no parameters to compare.
+	if unchanged, err := scenario.Load(flags.Scenario, scenario.Overrides{}); err == nil {
+		for _, change := range listParameterChanges(unchanged.Parameters, loaded.Parameters) {
+			fmt.Fprintln(os.Stderr, "The flags change", change)
+		}
+	}
 	if flags.behaviorFlags != (behaviorFlags{}) && loaded.Adversary.Share == 0 {
 		return nil, errors.New("--behavior and its options need colluders, and adversary.share is 0")
 	}
@@ -63,6 +73,22 @@ func (flags *scenarioFlags) loadPlan() (*scenario.Plan, error) {
 		}
 	}
 	return loaded.Expand()
+}
+
+// listParameterChanges describes each parameter that differs between from and to.
+func listParameterChanges(from, to roster.Parameters) (changes []string) {
+	decodeValues := func(parameters roster.Parameters) (values map[string]json.RawMessage) {
+		encoded, _ := json.Marshal(parameters) // Numbers always encode.
+		_ = json.Unmarshal(encoded, &values)
+		return values
+	}
+	fromValues, toValues := decodeValues(from), decodeValues(to)
+	for _, name := range slices.Sorted(maps.Keys(toValues)) {
+		if !bytes.Equal(fromValues[name], toValues[name]) {
+			changes = append(changes, fmt.Sprintf("%s from %s to %s", name, fromValues[name], toValues[name]))
+		}
+	}
+	return changes
 }
 
 // publishOutcome is publishReport, preceded by the export if one was requested.

@@ -24,6 +24,9 @@ const maxFaultBound = 0.4
 // defaultValue makes a parameter follow the defaults again.
 const defaultValue = "default"
 
+// retiredNames are parameters that an earlier release may have set.
+var retiredNames = []string{"accept_delay_ms", "merge_window", "window_skip_percent"}
+
 // Override is a parameter with its value, a number or a list of numbers.
 type Override struct {
 	Name  string `json:"name"`
@@ -40,7 +43,7 @@ func ParseOverride(text string) (Override, error) {
 		return override, newEncodingError("argument", text)
 	case !hasValue:
 		return override, fmt.Errorf("%q is not NAME=VALUE", text)
-	case override == Override{"accept_delay_ms", defaultValue}: // An earlier release may have set it.
+	case override.Value == defaultValue && slices.Contains(retiredNames, override.Name):
 		return override, nil
 	case !slices.ContainsFunc(known, override.hasSameName):
 		return override, fmt.Errorf("no parameter is named %q; \"treecast operator parameters\" shows them all", name)
@@ -224,10 +227,6 @@ func checkNotLowered(overrides []Override, resolved roster.Parameters) error {
 	if requested.MaxChannelLength > resolved.MaxChannelLength {
 		return fmt.Errorf("max_channel_length is %d; above %d it would break the anonymity promise at this network's size, because each tip of a channel adds evidence against its sender",
 			requested.MaxChannelLength, resolved.MaxChannelLength)
-	}
-	if resolved.MergeLayer != 0 && int(requested.MinCopyCount) > resolved.GetMinCopyCount() {
-		return fmt.Errorf("min_copy_count is %d; fanout %s permits at most %d, because a sender uploads at most %d copies per attempt",
-			requested.MinCopyCount, resolved.Fanout, resolved.GetMinCopyCount(), resolved.Fanout.BranchingFactor())
 	}
 	if limit := uint64(resolved.MessageLifetimeHours) * 3600; uint64(requested.HistoryS) > limit {
 		return fmt.Errorf("history_s is %d; expected at most %d, because message_lifetime_hours is %d",

@@ -13,7 +13,8 @@ import (
 	"treecast/internal/testutil/rostertest"
 )
 
-const fullBatchSize = 62
+// fullBatchSize is at least the batch limit of each audited layer.
+const fullBatchSize = 100
 
 // population assigns roles by a member's percentile, which is its index modulo 100. The first 20 collude.
 type population struct {
@@ -117,7 +118,7 @@ func TestAuditDoesNotCoverColludersThatHaveReturned(t *testing.T) {
 	duties, droppers, victims := newLargeSchedule(t, 1000), population{absentColluderCount: 20, offlineCount: 10}, population{victimCount: 20, offlineCount: 10}
 	for _, isMissed := range []bool{false, true} {
 		auditor := newAuditor()
-		if levels := droppers.runAudit(auditor, duties, 1000, 100); levels[19] != 0 || levels[99] != availability.MaxAuditLevel || auditor.GetLevel(victims.buildAbsence(1000)) != 0 {
+		if levels := droppers.runAudit(auditor, duties, 1000, 100); levels[1] != 0 || levels[99] != availability.MaxAuditLevel || auditor.GetLevel(victims.buildAbsence(1000)) != 0 {
 			t.Fatalf("the levels are %v; expected 0 for a sweep of the first pool, then the highest, and 0 for other relays", levels)
 		}
 		if !isMissed {

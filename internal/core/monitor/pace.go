@@ -69,11 +69,8 @@ func (monitor *Monitor) updateStride(now clock.Local) int {
 	} else if now.Sub(state.heldAt) >= strideFallInterval {
 		state.overloadStride, state.heldAt = max(state.overloadStride-1, 1), now
 	}
-	switch {
-	case monitor.isQuiet(now) && !monitor.isAlert():
+	if monitor.isQuiet(now) && !monitor.isAlert() {
 		return parameters.GetQuietStride()
-	case parameters.MergeWindow > 1:
-		return 1 // Relays delay the copies of a window only by rounds or by quiet strides.
 	}
 	return state.overloadStride
 }

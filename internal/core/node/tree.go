@@ -1,7 +1,6 @@
 package node
 
 import (
-	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
 	"treecast/internal/format/message"
 )
@@ -22,7 +21,6 @@ func (node *Node) recordTree(content *message.Message) {
 	if node.roster.IsLarge() {
 		hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))
 		node.arrivalProbability = node.estimateArrivalProbability(hopSuccess)
-		node.windowBurstSize = outbox.ComputeWindowBurstSize(node.roster.Parameters, hopSuccess)
 	}
 }
 

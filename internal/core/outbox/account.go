@@ -25,7 +25,7 @@ func (outbox *Outbox) chargeChannel(tag message.Tag, bits float64) {
 	})
 }
 
-// chargeUptime takes a channel that sends a window at now.
+// chargeUptime takes a channel that sends a tree at now.
 func (outbox *Outbox) chargeUptime(now clock.Network, channel *Channel) {
 	next, bits := channel.meter.addObservation(now, outbox.Roster, outbox.conditions.Bitmap)
 	channel.meter, channel.lastUptimeBits = next, min(bits, roster.SlowUptimeBits)
@@ -55,11 +55,10 @@ func (outbox *Outbox) chargeSubmission(now clock.Network, channel Channel) (Chan
 	return channel, cost.FirstBits, nil
 }
 
-// chargeWindow charges the channel of sent for an attempt with offer, and reports whether that attempt is
-// skipped. A skipped one is cover, and must have the deadlines of one that is lost.
-func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bool) {
+// chargeAttempt charges the channel of sent for the tree of offer.
+func (outbox *Outbox) chargeAttempt(sent *entry, offer relay.Offer) {
 	if !outbox.isAnonymous(sent) || !sent.isInAnonymousChannel() {
-		return false
+		return
 	}
 	cost := outbox.Roster.GetChannelBudget().GetCost(outbox.conditions.Bitmap.AuditLevel().Credit(offer.EligibleShare), outbox.conditions.LateShare)
 	bits := cost.RetryBits
@@ -72,11 +71,10 @@ func (outbox *Outbox) chargeWindow(sent *entry, offer relay.Offer) (isSkipped bo
 			outbox.chargeUptime(now, charged)
 		}
 	})
-	return outbox.random.Float64() >= outbox.Roster.Parameters.GetSentShare()
 }
 
-// chargeUnstoredWindows follows a crash, which loses what was charged since the last write. A channel has one window per round.
-func (outbox *Outbox) chargeUnstoredWindows() {
+// chargeUnstoredAttempts follows a crash, which loses what was charged since the last write. A channel has one tree per round.
+func (outbox *Outbox) chargeUnstoredAttempts() {
 	isCharged := map[message.Tag]bool{}
 	for _, e := range outbox.entries {
 		if tag := e.Receipt.Tag; !e.isFinal() && e.Search.Result != SearchListed && !isCharged[tag] {
@@ -88,7 +86,7 @@ func (outbox *Outbox) chargeUnstoredWindows() {
 
 // getPresentCost returns the cost of a broadcast under the bitmap in use.
 func (outbox *Outbox) getPresentCost() roster.Cost {
-	return outbox.Roster.GetChannelBudget().GetCost(1-outbox.getAbsentShare(), outbox.conditions.LateShare) // chargeWindow corrects this estimate.
+	return outbox.Roster.GetChannelBudget().GetCost(1-outbox.getAbsentShare(), outbox.conditions.LateShare) // chargeAttempt corrects this estimate.
 }
 
 // getAbsentShare returns the share of the relays that the bitmap in use leaves out, less the credit for its audit.

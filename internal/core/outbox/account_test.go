@@ -24,7 +24,7 @@ func newMeteredFixture(t *testing.T, memberCount, relayCount int) *fixture {
 			members[index] = roster.Member{Keys: members[index].Keys}
 		}
 	})
-	f.Roster, f.directory.operator, f.hasWindows, f.leftOutShare = network.Roster, network.Operator, true, 0.1
+	f.Roster, f.directory.operator, f.leftOutShare = network.Roster, network.Operator, 0.1
 	f.resetNetwork()
 	return f
 }
@@ -228,7 +228,7 @@ func TestLongQueueOfAChannelIsNotDeferred(t *testing.T) {
 		f.SetConditions(outbox.Conditions{BurstSize: burstSize, AdmissionProbability: 1, ArrivalProbability: 1})
 		f.Tick(f.getTime())
 		for range 45 {
-			f.offerWindow()
+			f.offerTree()
 		}
 		if f.HasDeferred() {
 			t.Errorf("restart %t: a broadcast is deferred before any retry", isRestart)

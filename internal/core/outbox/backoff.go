@@ -23,14 +23,9 @@ const (
 	maxArrivalCount = 120
 )
 
-// computeSeriesShare returns the share of a series that a burst of attemptCount trees, or
-// windows if isMerged, amounts to.
-func computeSeriesShare(parameters roster.Parameters, attemptCount int, isMerged bool) float64 {
-	hopSuccess := 1 - parameters.FaultBound
-	success := parameters.ComputeTreeSuccess(hopSuccess)
-	if isMerged {
-		success = computeWindowSuccess(parameters, hopSuccess)
-	}
+// computeSeriesShare returns the share of a series that a burst of attemptCount trees amounts to.
+func computeSeriesShare(parameters roster.Parameters, attemptCount int) float64 {
+	success := parameters.ComputeTreeSuccess(1 - parameters.FaultBound)
 	failure := math.Pow(1-success, float64(attemptCount))
 	return min(max(math.Log(failure)/math.Log(TargetBurstFailure), 1.0/maxSeriesBurstCount), 1.0/minSeriesBurstCount)
 }
@@ -49,11 +44,7 @@ func (outbox *Outbox) countArrivals(sent *entry) {
 	if !outbox.isAnonymous(sent) {
 		return
 	}
-	count := outbox.conditions.ArrivalProbability
-	if outbox.needsMerge(sent) && !outbox.Roster.Parameters.HasDecoys() {
-		count *= float64(outbox.Roster.Parameters.GetMaxCopyCount())
-	}
-	count *= float64(sent.burst.size)
+	count := outbox.conditions.ArrivalProbability * float64(sent.burst.size)
 	// A channel's account has paid for the first burst of each broadcast, so a long queue alone defers nothing.
 	isPrepaid := sent.burstCount == 1 && sent.Renewal.IsUnsent
 	for _, linked := range outbox.entries {

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"treecast/internal/core/relay"
-	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
@@ -19,34 +18,18 @@ const TargetBurstFailure = 0.01
 const maxHopSuccess = 0.98
 
 // ComputeBurstSize returns the least number of attempts that meets the target when
-// each hop succeeds with probability hopSuccess, up to max_burst_size.
+// each hop succeeds with probability hopSuccess, up to max_burst_size. With a merge, it returns the trees of
+// which about one is released, because overlapping those adds few releases to sending them in turn.
 func ComputeBurstSize(parameters roster.Parameters, hopSuccess float64) int {
+	if parameters.HasDecoys() {
+		return int(min(math.Round(1/parameters.ComputeTreeSuccess(hopSuccess)), float64(parameters.MaxBurstSize)))
+	}
 	attemptFailure := 1 - parameters.ComputeTreeSuccess(min(hopSuccess, maxHopSuccess))
 	size := 1
 	for size < int(parameters.MaxBurstSize) && math.Pow(attemptFailure, float64(size)) > TargetBurstFailure {
 		size++
 	}
 	return size
-}
-
-// computeWindowSuccess returns the probability that a window with the fewest copies is released.
-func computeWindowSuccess(parameters roster.Parameters, hopSuccess float64) float64 {
-	if parameters.HasDecoys() {
-		return parameters.ComputeTreeSuccess(hopSuccess)
-	}
-	stemLength := parameters.MergeLayer - 1
-	stemFailure := 1 - parameters.Fanout[:stemLength].PathProbability(hopSuccess)
-	mergeProbability := 1 - math.Pow(stemFailure, float64(parameters.GetMinCopyCount()))
-	return mergeProbability * parameters.Fanout[stemLength:].PathProbability(hopSuccess)
-}
-
-// ComputeWindowBurstSize returns the number of windows of which about one is released when each hop succeeds
-// with probability hopSuccess, up to max_burst_size. Overlapping those adds few releases to sending them in turn.
-func ComputeWindowBurstSize(parameters roster.Parameters, hopSuccess float64) int {
-	if parameters.MergeLayer == 0 {
-		return 1
-	}
-	return int(min(math.Round(1/computeWindowSuccess(parameters, hopSuccess)), float64(parameters.MaxBurstSize)))
 }
 
 // isInAnonymousChannel reports whether the evidence against the sender of e adds up with
@@ -63,28 +46,24 @@ func (e *entry) hasOtherEvidence() bool {
 	return e.isInAnonymousChannel() || e.isLinkable || e.deferral != deferral{} || e.Message.Form() == message.FormRenewed
 }
 
-// needsMerge holds for every anonymous broadcast. The leaves show which trees without a merge have arrived, and no
-// node can tell which of its tips colluders link, and so add up (journal/bugs/fake-load-links-single-tips.md).
-func (outbox *Outbox) needsMerge(due *entry) bool {
-	return outbox.Roster.Parameters.MergeLayer != 0 && (outbox.isAnonymous(due) || due.hasOtherEvidence())
-}
+func (outbox *Outbox) hasMerge() bool { return outbox.Roster.Parameters.HasDecoys() }
 
-// getBurstSize returns the attempts of the burst that is due. The number of windows grows only with
+// getBurstSize returns the attempts of the burst that is due. With a merge, their number grows only with
 // failures, so colluders cannot raise it for a series of tips by faking a loss.
 func (outbox *Outbox) getBurstSize(due *entry) int {
-	windowCount := outbox.Roster.Parameters.CountChannelWindows(due.burstCount)
+	attemptCount := outbox.Roster.Parameters.CountBurstAttempts(due.burstCount)
 	switch {
-	case !outbox.needsMerge(due):
+	case !outbox.hasMerge():
 		return outbox.conditions.BurstSize
 	case due.isInAnonymousChannel():
-		return windowCount
+		return attemptCount
 	case due.hasOtherEvidence():
 		return 1
 	}
-	// Without a loss, the leaves have shed the tip, and more windows would only add load and spend its maxArrivalCount.
-	windowCount = min(windowCount, max(outbox.conditions.WindowBurstSize, 1))
+	// Without a loss, the leaves have shed the tip, and more trees would only add load and spend its maxArrivalCount.
+	attemptCount = min(attemptCount, max(outbox.conditions.BurstSize, 1))
 	// A corrupt monitor raises the colluders' share of the pools by leaving out honest relays.
-	return min(windowCount, outbox.Roster.GetChannelBudget().GetBurstLimit(1-outbox.getAbsentShare()))
+	return min(attemptCount, outbox.Roster.GetChannelBudget().GetBurstLimit(1-outbox.getAbsentShare()))
 }
 
 // fitsOffer confines an anonymous channel to one lane. More of its releases in a round would show the desk's public tree rate.
@@ -94,12 +73,5 @@ func (outbox *Outbox) fitsOffer(e *entry, offer relay.Offer) bool {
 	if e.IsLinked && e.Receipt.Sequence == 1 && e.Receipt.Remaining == 0 {
 		lane = 0
 	}
-	if e.isInAnonymousChannel() && offer.Lane != lane {
-		return false
-	}
-	return !outbox.needsMerge(e) || offer.MergedReleaseAt != clock.Never
+	return !e.isInAnonymousChannel() || offer.Lane == lane
 }
-
-// areBurstsPreemptible reports whether a new burst takes turns from those that have begun. They do not last longer for
-// that, so the leaves see a lost tree. Without a merge, such losses would add up over a channel.
-func (outbox *Outbox) areBurstsPreemptible() bool { return outbox.Roster.Parameters.MergeLayer != 0 }

@@ -16,24 +16,21 @@ func newMergingFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
 		*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
-		parameters.RenewableMessages, parameters.WindowSkipPercent = 0, 0
+		parameters.RenewableMessages = 0
 	}).Roster)
 	return f
 }
 
-// takeBurst returns the length of the next burst, up to maxCount. It is negative for windows.
+// takeBurst returns the length of the next burst, up to maxCount.
 func (f *fixture) takeBurst(conditions outbox.Conditions, maxCount int) (count int) {
 	conditions.AdmissionProbability = 1
 	f.SetConditions(conditions)
-	for deadline := f.round + 100; f.round < deadline && max(count, -count) < maxCount; f.store() {
+	for deadline := f.round + 100; f.round < deadline && count < maxCount; f.store() {
 		f.round++
 		f.Inbox.Tick(f.getTime(), true)
 		f.Tick(f.getTime())
 		offer := f.buildOffer()
-		offer.MergedReleaseAt = offer.ReleaseAt
 		switch content := f.TakeAttempt(offer); {
-		case content.IsMerged:
-			count--
 		case content.Message != nil:
 			count++
 			f.RecordEmission(f.getTime().Local, content.Message)
@@ -44,24 +41,24 @@ func (f *fixture) takeBurst(conditions outbox.Conditions, maxCount int) (count i
 	return count
 }
 
-func TestAnonymousTipTravelsOnlyInWindows(t *testing.T) {
+func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
 	for name, test := range map[string]struct {
 		submission outbox.Submission
 		burstSize  int
 		expected   []int
 	}{
-		"no loss":           {outbox.Submission{}, 1, []int{-1, -1, -1, -1, -1}},
-		"some loss":         {outbox.Submission{}, 2, []int{-1, -1, -2, -2, -2}},
-		"raised burst size": {outbox.Submission{}, 7, []int{-1, -1, -2, -3, -4, -5, -5}},
-		"channel":           {outbox.Submission{Channel: "a"}, 5, []int{-1, -1, -2, -3}},
-		"unlimited channel": {outbox.Submission{Channel: "a", IsUnlimited: true}, 5, []int{5, 5}},
+		"no loss":           {outbox.Submission{}, 1, []int{1, 1, 1, 1, 1}},
+		"some loss":         {outbox.Submission{}, 2, []int{1, 1, 2, 2, 2}},
+		"raised burst size": {outbox.Submission{}, 7, []int{1, 1, 2, 3, 4, 5, 5}},
+		"channel":           {outbox.Submission{Channel: "a"}, 5, []int{1, 1, 2, 3}},
+		"unlimited channel": {outbox.Submission{Channel: "a", IsUnlimited: true}, 5, []int{1, 1, 2, 3}},
 	} {
 		f := newMergingFixture(t)
 		test.submission.Payload = tip
 		f.submitMany(test.submission, 1)
 		var actual []int
 		for range test.expected {
-			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: test.burstSize, WindowBurstSize: test.burstSize}, 10))
+			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: test.burstSize}, 10))
 		}
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: bursts of %v; expected %v", name, actual, test.expected)
@@ -70,7 +67,7 @@ func TestAnonymousTipTravelsOnlyInWindows(t *testing.T) {
 }
 
 func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
-	for absentPercent, expected := range map[int][]int{10: {-1, -1, -2, -3}, 30: {-1, -1, -2, -2}, 35: {-1, -1, -1, -1}} {
+	for absentPercent, expected := range map[int][]int{10: {1, 1, 2, 3}, 30: {1, 1, 2, 2}, 35: {1, 1, 1, 1}} {
 		f := newMergingFixture(t)
 		findings := availability.Findings{IssuedAt: f.getTime().Network}
 		for rank := range f.Roster.RelayCount() * absentPercent / 100 {
@@ -80,7 +77,7 @@ func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
 		f.submit("")
 		var actual []int
 		for range expected {
-			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: 7, WindowBurstSize: 5, Bitmap: bitmap}, 10))
+			actual = append(actual, f.takeBurst(outbox.Conditions{BurstSize: 5, Bitmap: bitmap}, 10))
 		}
 		if !slices.Equal(actual, expected) {
 			t.Errorf("with %d%% of the relays absent: bursts of %v; expected %v", absentPercent, actual, expected)
@@ -88,23 +85,23 @@ func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
 	}
 }
 
-func TestWindowsOverlapOnlyUnderLoss(t *testing.T) {
+func TestTreesWithAMergeOverlapOnlyUnderLoss(t *testing.T) {
 	parameters := roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
-	for hopSuccess, expected := range map[float64]int{1: 1, 0.95: 1, 0.9: 2, 0.7: int(parameters.MaxBurstSize), 0: int(parameters.MaxBurstSize)} {
-		if actual := outbox.ComputeWindowBurstSize(parameters, hopSuccess); actual != expected {
-			t.Errorf("hop success %v gave %d windows; expected %d", hopSuccess, actual, expected)
+	for hopSuccess, expected := range map[float64]int{1: 1, 0.9: 1, 0.85: 2, 0.7: int(parameters.MaxBurstSize), 0: int(parameters.MaxBurstSize)} {
+		if actual := outbox.ComputeBurstSize(parameters, hopSuccess); actual != expected {
+			t.Errorf("hop success %v gave %d trees; expected %d", hopSuccess, actual, expected)
 		}
 	}
 }
 
 // Colluders know their own tips, so those hide none of the desk's. They also link a series across pauses and restarts.
-func TestSeriesOfTipsGetsNoTreeUnderAFakeLoad(t *testing.T) {
+func TestSeriesOfTipsGetsNoLongerBurstsUnderAFakeLoad(t *testing.T) {
 	for _, fakeTipCount := range []int{0, 20} {
 		f := newMergingFixture(t)
 		for index := range 12 {
 			sent := f.submit("")
-			if actual := f.takeBurst(outbox.Conditions{BurstSize: 7, WindowBurstSize: 5}, 10); actual != -1 {
-				t.Errorf("with %d fake tips after each, tip %d has a burst of %d; expected one window", fakeTipCount, index, actual)
+			if actual := f.takeBurst(outbox.Conditions{BurstSize: 5}, 10); actual != 1 {
+				t.Errorf("with %d fake tips after each, tip %d has a burst of %d; expected 1", fakeTipCount, index, actual)
 			}
 			f.receive(sent)
 			if f.receiveForeignTips(fakeTipCount); index%4 == 3 {

@@ -137,12 +137,12 @@ func TestChannelPaysForEveryKindOfOutage(t *testing.T) {
 	}
 }
 
-func TestDeferredBroadcastTravelsInAWindow(t *testing.T) {
+func TestDeferredBroadcastHasBurstsOfOneTree(t *testing.T) {
 	f := newMergingFixture(t)
 	f.submit("")
 	f.restartAndAwaitDeferral()
-	if actual := f.takeBurst(outbox.Conditions{BurstSize: 5}, 5); actual != -1 {
-		t.Errorf("a burst of %d; expected -1, which is one window", actual)
+	if actual := f.takeBurst(outbox.Conditions{BurstSize: 5}, 5); actual != 1 {
+		t.Errorf("a burst of %d; expected 1", actual)
 	}
 }
 

@@ -87,8 +87,8 @@ type transmission struct {
 
 	// sharers are the successors in the cells of the latest burst.
 	sharers []*entry
-	// windowID is that of the latest message whose window it has shared.
-	windowID message.ID
+	// carrierID is that of the latest message whose tree it has shared.
+	carrierID message.ID
 	// prepaidBits is what its channel has paid for a first attempt that is still to come.
 	prepaidBits float64
 
@@ -100,8 +100,8 @@ type transmission struct {
 
 // burst is the progress of an entry's latest burst. Its turns are those of relay.Offer.
 type burst struct {
-	size, sentCount     int
-	firstTurn, lastTurn uint64
+	size, sentCount int
+	lastTurn        uint64
 }
 
 // rejection is a chain.Rejection with the height of its checkpoint.

@@ -44,7 +44,6 @@ type fixture struct {
 	stored outbox.Snapshot
 	// leftOutShare is that of the pools of each attempt.
 	leftOutShare float64
-	hasWindows   bool
 	directory    directory
 	// attemptRounds and finalRounds record what an observer of the node could time.
 	attemptRounds map[message.ID][]int
@@ -126,11 +125,7 @@ func (f *fixture) store() {
 func (f *fixture) buildOffer() relay.Offer {
 	releaseAt := f.getTime().Local.Add(treeRounds * time.Second)
 	f.turn++
-	offer := relay.Offer{ReleaseAt: releaseAt, EligibleShare: 1 - f.leftOutShare, Turn: f.turn, MergedReleaseAt: clock.Never}
-	if f.hasWindows {
-		offer.MergedReleaseAt = releaseAt
-	}
-	return offer
+	return relay.Offer{ReleaseAt: releaseAt, EligibleShare: 1 - f.leftOutShare, Turn: f.turn}
 }
 
 func (f *fixture) runUntil(round int) {

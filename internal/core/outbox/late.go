@@ -65,7 +65,7 @@ func (outbox *Outbox) reviewTokenMode(now clock.Instant, previous, head *chain.H
 }
 
 // reviewBitmap charges for a bitmap that has arrived after its activation, if its monitor may be corrupt. That one can vary
-// its bitmaps, so that the routes of the open windows show that their sender was among the nodes that got it late.
+// its bitmaps, so that the routes of the trees under way show that their sender was among the nodes that got it late.
 func (outbox *Outbox) reviewBitmap(now clock.Instant) {
 	bitmap, previous := outbox.conditions.Bitmap, outbox.reviewedBitmap
 	outbox.reviewedBitmap = reviewedBitmap{bitmap, now.Network}
@@ -73,7 +73,7 @@ func (outbox *Outbox) reviewBitmap(now clock.Instant) {
 		bitmap.GetActivation() > previous.at || bitmap.IsFromOperator(outbox.Roster) {
 		return
 	}
-	outbox.chargeSplit(now.ToLocal(bitmap.GetActivation()).Add(-schedule.NewTimetable(outbox.Roster.Parameters).GetMaxReleaseDelay()))
+	outbox.chargeSplit(now.ToLocal(bitmap.GetActivation()).Add(-schedule.NewTimetable(outbox.Roster.Parameters).GetMaxTreeDuration()))
 }
 
 // reviewedBitmap is the bitmap that was in use at the latest reviewBitmap.

@@ -8,7 +8,7 @@ import (
 
 // One-shot broadcasts that leave one after another can be linked by their times. Those that are not linkable stay, beyond
 // maxUnlinkedCount, within roster.MaxNamedShare of every run of the network's tips. Naming this desk for such a run is then right no
-// more often (journal/linkable-tips.md). The linkable ones get one window per burst, which they may share.
+// more often (journal/linkable-tips.md). The linkable ones get one tree per burst, which they may share.
 const (
 	maxUnlinkedCount = 2
 	minTipDistance   = 1 / roster.MaxNamedShare

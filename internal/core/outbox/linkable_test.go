@@ -9,13 +9,10 @@ import (
 	"treecast/internal/format/message"
 )
 
-func (f *fixture) offerWindow() relay.Content {
-	offer := f.buildOffer()
-	offer.MergedReleaseAt = offer.ReleaseAt
-	return f.TakeAttempt(offer)
+func (f *fixture) offerTree() relay.Content {
+	return f.TakeAttempt(f.buildOffer())
 }
 
-// submitUnlimited returns a broadcast that travels in trees without a merge.
 func (f *fixture) submitUnlimited(channel string) *message.Message {
 	return f.submitMany(outbox.Submission{Payload: tip, Channel: channel, IsUnlimited: true}, 1)[0]
 }
@@ -26,7 +23,7 @@ func (f *fixture) receiveForeignTips(count int) {
 	}
 }
 
-func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
+func TestQueuedOneShotBroadcastsShareTreesOnlyInAQuietNetwork(t *testing.T) {
 	for tipsPerRound, expected := range map[int][][]int{0: {{0}, {1}, {2, 3, 4, 5}}, 20: {{0}, {1}, {2}, {3}, {4}, {5}}} {
 		for _, isRestart := range []bool{false, true} {
 			f := newMergingFixture(t)
@@ -37,48 +34,35 @@ func TestQueuedOneShotBroadcastsShareWindowsOnlyInAQuietNetwork(t *testing.T) {
 				f.Tick(f.getTime())
 				f.ClearDeferrals()
 			}
-			var windows [][]int
-			for content := f.offerWindow(); content.Message != nil; content = f.offerWindow() {
-				if f.receiveForeignTips(tipsPerRound); !content.IsMerged {
-					t.Errorf("restart %t: a tip has a tree outside a window", isRestart)
-				}
+			var trees [][]int
+			for content := f.offerTree(); content.Message != nil; content = f.offerTree() {
+				f.receiveForeignTips(tipsPerRound)
 				indexes := []int{slices.Index(sent, content.Message)}
 				for _, sharer := range content.Successors {
 					indexes = append(indexes, slices.Index(sent, sharer))
 				}
-				windows = append(windows, indexes)
+				trees = append(trees, indexes)
 			}
-			if !slices.EqualFunc(windows, expected, slices.Equal) {
-				t.Errorf("%d tips per round, restart %t: the windows carried %v; expected %v", tipsPerRound, isRestart, windows, expected)
+			if !slices.EqualFunc(trees, expected, slices.Equal) {
+				t.Errorf("%d tips per round, restart %t: the trees carried %v; expected %v", tipsPerRound, isRestart, trees, expected)
 			}
 		}
 	}
 }
 
-func TestTipWithASecretSharesNoWindow(t *testing.T) {
+func TestTipWithASecretSharesNoTree(t *testing.T) {
 	f := newMergingFixture(t)
 	f.submitMany(outbox.Submission{Payload: tip}, 3)
 	linked := f.submitMany(outbox.Submission{Payload: tip, IsLinked: true}, 1)[0]
 	var last relay.Content
 	for range 4 {
-		if last = f.offerWindow(); len(last.Successors) > 0 {
-			t.Errorf("a window carries %d further tips", len(last.Successors))
+		if last = f.offerTree(); len(last.Successors) > 0 {
+			t.Errorf("a tree carries %d further tips", len(last.Successors))
 		}
 	}
 	if last.Message != linked {
-		t.Error("the tip with a secret has no window of its own")
+		t.Error("the tip with a secret has no tree of its own")
 	}
-}
-
-func TestNewBurstTakesTurnsWithoutProlongingAnother(t *testing.T) {
-	f := newMergingFixture(t)
-	f.SetConditions(outbox.Conditions{BurstSize: 3, AdmissionProbability: 1})
-	first := f.submitUnlimited("a")
-	f.runUntil(1)
-	second := f.submitUnlimited("b")
-	f.runUntil(6)
-	f.assertAttempts(first, 1, 3)
-	f.assertAttempts(second, 2, 4)
 }
 
 func TestMessageGetsOneTreeOfATurn(t *testing.T) {
@@ -91,10 +75,10 @@ func TestMessageGetsOneTreeOfATurn(t *testing.T) {
 	}
 }
 
-func TestSteadySubmissionsDoNotStarveABurstOfWindows(t *testing.T) {
+func TestSteadySubmissionsDoNotStarveABurstOfTrees(t *testing.T) {
 	f := newMeteredFixture(t, 1000, 1000)
 	sent := f.submit("a")
-	f.runUntil(15) // The third burst has sent the first of its two windows.
+	f.runUntil(15) // The third burst has sent the first of its two trees.
 	f.receive(sent)
 	for range 30 {
 		other := f.submit("")

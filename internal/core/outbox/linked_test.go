@@ -5,9 +5,6 @@ import (
 	"testing"
 
 	"treecast/internal/core/outbox"
-	"treecast/internal/core/relay"
-	"treecast/internal/format/roster"
-	"treecast/internal/testutil/rostertest"
 )
 
 func TestCancelledBroadcastNeverLeaves(t *testing.T) {
@@ -63,31 +60,6 @@ func TestBroadcastThatALostStateHasSentIsNotCancellable(t *testing.T) {
 			t.Fatalf("round %d: cancelling gave %v", f.round, err)
 		}
 		f.catchUp()
-	}
-}
-
-// Only in a small network does a single tip have no window otherwise.
-func TestLinkedBroadcastTravelsInAWindowAfterARestart(t *testing.T) {
-	for _, isLinked := range []bool{false, true} {
-		f := newFixture(t)
-		f.Roster = rostertest.NewNetwork(t, roster.MinAnonymousMemberCount-1, func(parameters *roster.Parameters, _ []roster.Member) {
-			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
-			parameters.RenewableMessages = 0
-		}).Roster
-		f.stage(outbox.Submission{Payload: []byte("x"), IsLinked: isLinked})
-		f.store()
-		f.restart()
-		f.Tick(f.getTime())
-		var content relay.Content
-		for ; f.round < 200 && content.Message == nil; f.round++ {
-			f.Tick(f.getTime())
-			offer := f.buildOffer()
-			offer.MergedReleaseAt = offer.ReleaseAt
-			content = f.TakeAttempt(offer)
-		}
-		if content.Message == nil || content.IsMerged != isLinked {
-			t.Errorf("with IsLinked %t, the attempt is %+v", isLinked, content)
-		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"treecast/internal/format/roster"
 )
 
-// A channel's sender was online for each of its windows, so every member that was not is no suspect. The meter
+// A channel's sender was online for each of its trees, so every member that was not is no suspect. The meter
 // bounds the honest suspects that remain. Its inputs are public, so the end of a channel reveals nothing more (journal/channel-account.md).
 
 const (
@@ -38,7 +38,7 @@ type meter struct {
 	bits float64
 }
 
-// addObservation returns the meter after a window at now, and the bits that this adds. previous and bitmap may be nil.
+// addObservation returns the meter after a tree at now, and the bits that this adds. previous and bitmap may be nil.
 func (previous *meter) addObservation(now clock.Network, members *roster.Roster, bitmap *availability.Bitmap) (*meter, float64) {
 	next, replacedShare := meter{countedShare: 1, unobservedShare: 1, independentShare: 1, assumedShare: 1}, 1.0
 	if previous != nil {

@@ -495,7 +495,6 @@ func TestOrphanSharesTheWindowsOfItsPredecessor(t *testing.T) {
 	sent := f.submitMany(nextInChannel, 2)
 	for index := range 5 {
 		offer := f.buildOffer()
-		offer.MergedReleaseAt = offer.ReleaseAt
 		if content := f.TakeAttempt(offer); content.Message != sent[0] || !slices.Equal(content.Successors, sent[1:]) {
 			t.Fatalf("window %d carries %+v; expected both broadcasts", index, content)
 		}

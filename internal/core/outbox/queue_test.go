@@ -33,7 +33,6 @@ func TestOnlyBroadcastsOfOneChannelShareAWindow(t *testing.T) {
 	var cells [][]int
 	for range 6 {
 		offer := f.buildOffer()
-		offer.MergedReleaseAt = offer.ReleaseAt
 		var indexes []int
 		content := f.TakeAttempt(offer)
 		for index, record := range f.stored.Records {

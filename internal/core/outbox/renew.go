@@ -13,7 +13,7 @@ import (
 // same ID. Inboxes deliver only one version, so it does not matter who has kept an earlier attempt.
 
 // One in coverPeriod new messages is signed in message.FormRenewed, so that the form is weak evidence of a
-// wait. Each such message costs every node a search of all its keys, and its sender the time of a window.
+// wait. Each such message costs every node a search of all its keys, and its sender the time of a tree.
 const coverPeriod = 256
 
 // expiryMargin is the least lifetime with which a renewable message leaves, so that it reaches every node in time.
@@ -144,10 +144,10 @@ func (outbox *Outbox) confirmRenewals(stored *Snapshot) {
 	}
 }
 
-// RecordEmission notes that a cell with sent has left, and with the successors that share its window.
+// RecordEmission notes that a cell with sent has left, and with the successors that share its tree.
 func (outbox *Outbox) RecordEmission(now clock.Local, sent *message.Message) {
 	for _, e := range outbox.entries {
-		if e.Receipt.ID == sent.ID() || e.windowID == sent.ID() {
+		if e.Receipt.ID == sent.ID() || e.carrierID == sent.ID() {
 			outbox.markSent(now, e)
 		}
 	}

@@ -67,10 +67,10 @@ func (outbox *Outbox) listUnlocated() map[message.ID]Receipt {
 }
 
 // extendSettlement covers the attempts that an earlier process has sent under members. A process
-// starts from an older roster, which may have shorter trees and no windows.
+// starts from an older roster, which may have shorter trees.
 func (outbox *Outbox) extendSettlement(members *roster.Roster) {
 	check := &outbox.check
-	releaseAt := check.startedAt.Add(schedule.NewTimetable(members.Parameters).GetMaxReleaseDelay())
+	releaseAt := check.startedAt.Add(schedule.NewTimetable(members.Parameters).GetMaxTreeDuration())
 	check.settledAt = max(check.settledAt, releaseAt.Add(roster.ToDuration(members.Parameters.RetryDelayMs)))
 	for _, resumed := range outbox.entries {
 		if resumed.burstCount == 0 && resumed.phase == phaseWaiting {

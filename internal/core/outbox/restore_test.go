@@ -187,6 +187,7 @@ func TestOutdatedLengthLimitAtStartEndsNoChannel(t *testing.T) {
 		t.Errorf("the channels are %+v; expected one that is not exhausted", listed)
 	}
 	f.SetRoster(present)
+	f.runUntil(f.round + 3) // The earlier process's slots may have been extended.
 	f.catchUp()
 	f.assertContinuesAfter(first)
 }

@@ -213,7 +213,7 @@ func (outbox *Outbox) isQueueFull(isPublic bool) bool {
 	}
 	treeCount := outbox.Roster.GetTreeRate(outbox.Self) * int(outbox.Roster.Parameters.TreesPerRound)
 	return queuedCount >= min(treeCount*maxPendingPerTree, maxPendingCount) ||
-		!outbox.areBurstsPreemptible() && attemptCount >= treeCount*maxQueuedRoundCount
+		!outbox.hasMerge() && attemptCount >= treeCount*maxQueuedRoundCount
 }
 
 // hasStandingQueue reports whether the node's trees do not keep up with its submissions. Retries, and

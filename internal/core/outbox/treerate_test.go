@@ -19,7 +19,7 @@ func TestAnonymousChannelUsesOneTreeOfATurn(t *testing.T) {
 		f := newFixture(t)
 		f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
 			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
-			parameters.RenewableMessages, parameters.WindowSkipPercent = 0, 0
+			parameters.RenewableMessages = 0
 			members[f.Self].ExtraTreeRate = treeRate - 1
 		}).Roster)
 		for range treeRate {
@@ -28,7 +28,6 @@ func TestAnonymousChannelUsesOneTreeOfATurn(t *testing.T) {
 			}
 		}
 		f.store()
-		f.hasWindows = true
 		offer, attemptCount := f.buildOffer(), 0
 		for offer.Lane = range treeRate {
 			if f.TakeAttempt(offer).Message != nil {

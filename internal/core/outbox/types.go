@@ -49,7 +49,7 @@ type Submission struct {
 	ExpectedTag message.Tag
 	// Seed, if not nil, replaces the random draws on which the message's ID depends.
 	Seed *Seed
-	// IsLinked: readers can link the broadcast to others outside its channel, so it travels in a window.
+	// IsLinked: readers can link the broadcast to others outside its channel, so it is charged like a channel.
 	// An anonymous channel reserves a part of its budget for those.
 	IsLinked bool
 	// IsSigned: the broadcast names this desk to its recipient, so it must not leave together with the others after a hold.

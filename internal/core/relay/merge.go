@@ -15,18 +15,10 @@ import (
 // buildDuration after the start of a round, its root cells leave. It covers the time to build them.
 const buildDuration = 15 * time.Millisecond
 
-// emitMergedTree returns the root cells of the tree of offer. The number of copies is the main noise against first
+// buildMergedTree returns the root cells of a tree with decoys. The number of copies is the main noise against first
 // hops, so the work does not depend on it: each cell that might be a copy gets a whole stem, which a decoy leaves at DecoyLayer.
-func (relay *Relay) emitMergedTree(present emission, offer Offer) []wire.AddressedPacket {
+func (relay *Relay) buildMergedTree(present emission, builder onion.Builder, content Content) []wire.AddressedPacket {
 	parameters, sampler := present.Parameters, present.sampler
-	offer.ReleaseAt = present.getReleaseTime(present.round)
-	offer.MergedReleaseAt = offer.ReleaseAt
-	builder := onion.Builder{Codec: present.codec, Random: relay.Random, Depth: present.schedule.SampleCoverDepth(relay.random)}
-	content := relay.TakeContent(offer)
-	if content.Message != nil {
-		builder.Depth = parameters.Fanout.LayerCount()
-	}
-	relay.RecordTree(content.Message)
 	copyCount := parameters.GetMinCopyCount() + relay.random.IntN(parameters.GetMaxCopyCount()-parameters.GetMinCopyCount()+1)
 
 	mergePair := sampler.SampleMergeRelays()

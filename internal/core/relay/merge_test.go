@@ -162,11 +162,11 @@ func TestOnlyAFirstHopAcknowledgesAndOnlyOnce(t *testing.T) {
 	}
 }
 
-func newDefaultTreeFixture(t *testing.T) *fixture {
+func newThreePairFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.network = rostertest.NewNetwork(t, 4000, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.UseDecoys()
 		parameters.Fanout, parameters.MergeLayer = shape.Fanout{8, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}, 9
+		parameters.ThinningLayer = 5
 	})
 	f.restart()
 	f.sent = nil
@@ -184,7 +184,7 @@ func (cipher *countingCipher) Seal(random io.Reader, recipient roster.Index, ass
 }
 
 func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {
-	f := newDefaultTreeFixture(t)
+	f := newThreePairFixture(t)
 	config, cipher := f.Config, &countingCipher{HeaderCipher: f.HeaderCipher}
 	config.HeaderCipher = cipher
 	f.Relay = relay.New(config)
@@ -229,7 +229,7 @@ func (f *fixture) startDuty(layer int) (parents []roster.Index, buildCell func(d
 
 func TestLeafTakesAWholeBatchOfEveryParent(t *testing.T) {
 	const layer = 11
-	f := newDefaultTreeFixture(t)
+	f := newThreePairFixture(t)
 	parents, buildCell := f.startDuty(layer)
 	cellCount := f.Schedule.GetBatchLimit(layer - 1)
 	for _, parent := range parents[:8] {
@@ -250,7 +250,7 @@ func TestLeafTakesAWholeBatchOfEveryParent(t *testing.T) {
 // One twin sends a cell as the last of its edge, while colluders fill the batch. The other twin delivers it too.
 func TestDuplicateKeepsItsLowestRankInAFullBatch(t *testing.T) {
 	const layer = 10
-	f := newDefaultTreeFixture(t)
+	f := newThreePairFixture(t)
 	parents, buildCell := f.startDuty(layer)
 	for index := 0; index < len(parents)/2; index += 2 {
 		for range f.Schedule.GetEdgeLimit(layer) - 1 {

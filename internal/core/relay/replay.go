@@ -7,7 +7,7 @@ import (
 	"treecast/internal/format/onion"
 )
 
-// ReplayHistoryCapacity takes 4 MB, and holds about 10 hours of a relay's cells with the default trees.
+// ReplayHistoryCapacity takes 4 MB, and holds about 4 hours of a relay's cells with the default trees.
 const ReplayHistoryCapacity = 1 << 19
 
 // HeaderPrefix is the first 8 bytes of an onion.HeaderID.

@@ -24,11 +24,12 @@ func measureEdgeLoss(members *roster.Roster, absence schedule.Absence) float64 {
 			sampler := duties.NewSampler(random, round, sender, absence)
 			var emit func(layer int, parent roster.Index, children []roster.Index)
 			emit = func(layer int, parent roster.Index, children []roster.Index) {
-				for _, child := range children {
+				twinCount := members.Parameters.CountTwins(layer)
+				for index, child := range children {
 					cellCount++
 					if countByEdge[edge{layer, parent, child}]++; countByEdge[edge{layer, parent, child}] > duties.GetEdgeLimit(layer) {
 						lostCount++
-					} else if layer < members.Parameters.Fanout.LayerCount() && random.Float64() < getForwardedShare(members, layer) {
+					} else if layer < members.Parameters.Fanout.LayerCount() && index%twinCount == 0 && random.Float64() < getForwardedShare(members, layer) {
 						emit(layer+1, child, sampler.SampleChildren(layer+1, child))
 					}
 				}
@@ -50,6 +51,9 @@ func measureEdgeLoss(members *roster.Roster, absence schedule.Absence) float64 {
 func getForwardedShare(members *roster.Roster, layer int) float64 {
 	parameters, memberCount := members.Parameters, members.MemberCount()
 	growth := parameters.GetMeanWidth(layer+1, memberCount) / parameters.GetMeanWidth(layer, memberCount)
+	if parameters.IsPairLayer(layer + 1) {
+		return 1 // Every copy reaches the merge. The limit of the leaves cannot be exceeded.
+	}
 	return growth / float64(parameters.Fanout.ChildCount(layer))
 }
 

@@ -8,13 +8,14 @@ import (
 
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
 	"treecast/internal/testutil/rostertest"
 )
 
 func newPairSchedule(t *testing.T, memberCount int) *schedule.Schedule {
 	return schedule.New(rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.UseDecoys()
-		parameters.Fanout[11] = 2
+		parameters.Fanout, parameters.MergeLayer, parameters.ThinningLayer = shape.Fanout{8, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2}, 11, 5
+		parameters.MinCopyCount, parameters.MaxCopyCount, parameters.BatchSize = 2, 6, 14
 	}).Roster)
 }
 

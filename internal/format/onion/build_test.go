@@ -3,14 +3,12 @@ package onion_test
 import (
 	"io"
 	"math/rand/v2"
-	"reflect"
 	"testing"
 
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
-	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -32,29 +30,6 @@ func (f fixture) listCellsByLayer(t *testing.T, cells []wire.AddressedPacket) (l
 	return layers
 }
 
-func TestCopiesThatWrapOneCellInDifferentRoundsYieldThatCell(t *testing.T) {
-	f := newFixture(t, deepFanout, nil)
-	content := messagetest.NewChannel(f.network, "a").Sign(1, "tip")
-	builder := onion.Builder{Codec: f.codecs[0], Random: rand.NewChaCha8([32]byte{}), Depth: len(deepFanout)}
-	shared := builder.BuildSubtree(onion.Duty{Relay: 3, Round: round, Layer: 3}, content, f.listChildren)
-	bodies := map[string]bool{}
-	for delay := range uint64(3) {
-		cell := builder.Wrap(onion.Duty{Relay: 2, Round: round, Layer: 2, Delay: uint8(delay)}, shared)
-		cell = builder.Wrap(onion.Duty{Relay: 1, Round: round - delay, Layer: 1}, cell)
-		layers := f.listCellsByLayer(t, []wire.AddressedPacket{cell})
-		if delayed := layers[1][0].Packet.Cell; delayed.Round != round || uint64(delayed.Delay) != delay {
-			t.Errorf("the second layer has round %d and delay %d; expected %d and %d", delayed.Round, delayed.Delay, round, delay)
-		}
-		if !reflect.DeepEqual(layers[2][0], shared) {
-			t.Errorf("delay %d: the third layer did not receive the shared cell", delay)
-		}
-		bodies[string(layers[1][0].Packet.Cell.Body)] = true
-	}
-	if len(bodies) != 3 {
-		t.Errorf("3 copies have %d distinct bodies before the merge", len(bodies))
-	}
-}
-
 type countingCipher struct {
 	onion.HeaderCipher
 	sealCount int
@@ -74,7 +49,7 @@ func TestCoverEndsAtItsDepthAndCostsTheSameSeals(t *testing.T) {
 		cipher := &countingCipher{HeaderCipher: onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion)}
 		builder := onion.Builder{Codec: onion.NewCodec(network.Roster, cipher), Random: rand.NewChaCha8([32]byte{}), Depth: depth}
 		cell := builder.BuildSubtree(onion.Duty{Relay: 2, Round: round, Layer: 2}, nil, f.listChildren)
-		cell = builder.Wrap(onion.Duty{Relay: 1, Round: round, Layer: 1}, cell)
+		cell = builder.BuildStem(round, []roster.Index{1}, []wire.AddressedPacket{cell})
 		layerCount := len(f.listCellsByLayer(t, []wire.AddressedPacket{cell}))
 		if layerCount != depth || cipher.sealCount != deepFanout.RelayCount() {
 			t.Errorf("cover reached layer %d with %d seals; expected %d and %d", layerCount, cipher.sealCount, depth, deepFanout.RelayCount())

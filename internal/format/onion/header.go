@@ -67,7 +67,7 @@ func (builder Builder) appendEntry(plaintext []byte, layer int, child position) 
 		return append(binary.BigEndian.AppendUint32(plaintext, noChild), make([]byte, layout.getEntrySize()-indexSize)...)
 	}
 	for _, twin := range child {
-		plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(twin.Packet.Cell.Delay)<<delayShift|uint32(twin.To))
+		plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(twin.To))
 		plaintext = append(plaintext, twin.Packet.Cell.Header[:layout.sealedSize]...)
 	}
 	return append(plaintext, child[0].Packet.Cell.Header[layout.sealedSize:]...)
@@ -81,9 +81,7 @@ func (codec *Codec) appendChildren(children []wire.AddressedPacket, parent *wire
 	layout := codec.layouts[parent.Layer+1]
 	sharedStart := len(entry) - layout.sharedSize
 	for own := range slices.Chunk(entry[:sharedStart], indexSize+layout.sealedSize) {
-		index := binary.BigEndian.Uint32(own)
-		delay := uint8(index >> delayShift)
-		child := Duty{Relay: roster.Index(index % (1 << delayShift)), Round: parent.Round + uint64(delay), Layer: int(parent.Layer) + 1, Delay: delay}
+		child := Duty{Relay: roster.Index(binary.BigEndian.Uint32(own)), Round: parent.Round, Layer: int(parent.Layer) + 1}
 		children = append(children, child.addressCell(append(own[indexSize:], entry[sharedStart:]...), body)) // own has no spare capacity
 	}
 	return children

@@ -48,9 +48,11 @@ func ParseCertificate(encoded []byte, operator keys.OperatorPublic) (*Certificat
 	for _, childCount := range bytes.TrimRight(start.Fanout[:], "\x00") {
 		header.Parameters.Fanout = append(header.Parameters.Fanout, int(childCount))
 	}
-	if header.UnknownFields, err = decodeFields(header.listFields(), start.fields); err != nil {
+	var windows retiredWindows
+	if header.UnknownFields, err = decodeFields(append(header.listFields(), windows.listFields()...), start.fields); err != nil {
 		return nil, fmt.Errorf("roster: %w", err)
 	}
+	windows.replaceTree(&header.Parameters)
 	return &Certificate{header, int(start.MemberCount), encoded, header.checkSupported()}, nil
 }
 

@@ -31,16 +31,18 @@ const (
 
 // HasDecoys reports whether the copies of a tree leave in one round among decoys, and merge in a pair.
 func (parameters Parameters) HasDecoys() bool {
-	return parameters.hasPairs() && parameters.MergeWindow <= 1
+	return parameters.MergeLayer != 0
 }
 
-func (parameters Parameters) hasPairs() bool {
-	return parameters.MergeLayer != 0 && parameters.MaxCopyCount != 0
-}
+// GetMinCopyCount returns the fewest copies of a tree with decoys.
+func (parameters Parameters) GetMinCopyCount() int { return int(parameters.MinCopyCount) }
+
+// GetMaxCopyCount returns the most copies of such a tree.
+func (parameters Parameters) GetMaxCopyCount() int { return int(parameters.MaxCopyCount) }
 
 // IsPairLayer reports whether each position of a tree in layer is a pair.
 func (parameters Parameters) IsPairLayer(layer int) bool {
-	return parameters.hasPairs() && layer >= int(parameters.MergeLayer)
+	return parameters.HasDecoys() && layer >= int(parameters.MergeLayer)
 }
 
 // CountTwins returns the relays of one position in layer: PairSize or 1.
@@ -67,7 +69,7 @@ func (parameters Parameters) GetMeanCopyCount() float64 {
 // GetMeanArrivalCount is GetMeanWidth with the duplicates that the relays of layer discard.
 func (parameters Parameters) GetMeanArrivalCount(layer, memberCount int) float64 {
 	width := parameters.GetMeanWidth(layer, memberCount)
-	if parameters.HasDecoys() && layer == int(parameters.MergeLayer) {
+	if layer == int(parameters.MergeLayer) {
 		return width * parameters.GetMeanCopyCount()
 	}
 	return width * float64(parameters.CountTwins(layer-1))
@@ -76,7 +78,7 @@ func (parameters Parameters) GetMeanArrivalCount(layer, memberCount int) float64
 // GetPoolWidth returns the cells of one tree that batch_size divides into the pool of layer. With a merge,
 // those are the cells that the layer sends, because the length of a slot depends on them.
 func (parameters Parameters) GetPoolWidth(layer, memberCount int) float64 {
-	if !parameters.hasPairs() {
+	if !parameters.HasDecoys() {
 		return parameters.GetMeanWidth(layer, memberCount)
 	}
 	width := parameters.GetMeanArrivalCount(layer, memberCount) / maxArrivalFactor
@@ -110,15 +112,4 @@ func (parameters Parameters) validateCopies() error {
 		return fmt.Errorf("thinning_layer is %d; expected 0, or a layer after %d, in which decoys end", layer, DecoyLayer)
 	}
 	return nil
-}
-
-// UseDecoys sets the default tree with decoys.
-func (parameters *Parameters) UseDecoys() {
-	parameters.Fanout = shape.Fanout{8, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
-	parameters.MergeLayer, parameters.ThinningLayer = 11, 5
-	parameters.MergeWindow, parameters.WindowSkipPercent = 1, 0
-	parameters.MinCopyCount, parameters.MaxCopyCount = 2, 6
-	parameters.BatchSize = 14
-	parameters.RoundMs, parameters.FirstSlotMs, parameters.SlotMs, parameters.GuardMs = 900, 400, 150, 85
-	parameters.RetryDelayMs = 2000
 }

@@ -9,7 +9,7 @@ import (
 
 func newTreeWithDecoys() roster.Parameters {
 	parameters := roster.NewDefaultParameters(50_000)
-	parameters.UseDecoys()
+	parameters.Fanout[0] = 8
 	return parameters
 }
 

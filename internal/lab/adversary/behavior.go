@@ -54,7 +54,7 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	// (700).
 	"reveal": newRevealer,
 	// Passes every cell that may be a probe: all while it is excluded, and those from an excluded parent. It drops
-	// delayed copies and leaf cells, and with probability the cells after an honest first hop or between two honest
+	// leaf cells, and with probability the cells after an honest first hop or between two honest
 	// relays.
 	"evade": func(colluder *Colluder) Behavior { return newEvader(colluder) },
 	// All colluders act as evade together, in count of every 32 rounds (8).

@@ -66,9 +66,6 @@ func (behavior *evader) AdmitPacket(now clock.Local, from roster.Index, packet w
 		return false // the monitor cannot judge a leaf
 	}
 	peeled, _ := behavior.codec.Peel(cell) // an invalid cell has no children
-	if hasDelay(cell, peeled) {
-		return false // few probes have a delay
-	}
 	if cell.Layer == 1 || isColluder[from] || cell.Round%cycleRoundCount >= behavior.dropRoundCount || !colluder.isSelected() {
 		return true
 	}

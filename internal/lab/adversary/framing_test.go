@@ -34,7 +34,7 @@ func measureFramedSeconds(t *testing.T, seed int) (maxCount int) {
 		cipher_suite = "fast"
 		large_network_rules = true
 		large_network_size = 2000
-		parameters = {fanout = [1, 1, 1, 1, 1, 3], merge_layer = 5, merge_window = 10, min_copy_count = 3, round_ms = 500}
+		parameters = {fanout = [3, 1, 1, 1, 1, 1], merge_layer = 5, max_copy_count = 3, min_copy_count = 3, round_ms = 500}
 		network = {round_trip_ms = [10, 20]}
 		adversary = {share = 0.33, behavior = "frame"}
 		phase = [{duration_s = 300}]`, seed))

@@ -27,18 +27,18 @@ func checkLatency(t *testing.T, keys string) error {
 		offline = {share = 0.1}
 		phase = [{duration_s = 60}, {duration_s = 10, burst_share = 0.6, burst_window_s = 10, payload_size = 8}]
 		[parameters]
-		fanout = [1, 1, 1, 1, 1, 1, 1, 1, 1, 3, 1]
-		merge_layer = 8
-		merge_window = 8
+		fanout = [9, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]
+		merge_layer = 11
+		max_copy_count = 6
 		min_copy_count = 2
-		thinning_layer = 4
-		batch_size = 20
+		thinning_layer = 5
+		batch_size = 14
 		min_pool_size = 8
 		max_burst_size = 6
-		round_ms = 550
-		slot_ms = 200
-		branch_slot_ms = 60
-		guard_ms = 110`)
+		round_ms = 925
+		first_slot_ms = 400
+		slot_ms = 140
+		guard_ms = 85`)
 	coalition, err := adversary.New(adversary.NewSimulatedConfig(plan))
 	if err != nil {
 		t.Fatal(err)

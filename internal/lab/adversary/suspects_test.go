@@ -16,13 +16,14 @@ func TestAdaptiveSelectionFollowsTheSuspectWhoseDropsExplainTheFailures(t *testi
 		// Every cell of an odd cycle reaches a colluder, and none of an even one.
 		for peer := range roster.Index(peerCount) {
 			isDropped := false
-			for range uint64(parameters.MergeWindow) * (cycle % 2) {
-				isDropped = table.selectCell(cycle, peer, true, parameters)
+			for range uint64(parameters.Fanout[0]) * (cycle % 2) {
+				table.addHeldCell(cycle, peer, parameters)
+				isDropped = table.selectCell(peer, 1)
 			}
 			if isDropped {
 				attacked = append(attacked, peer)
 			} else if peer == sender {
-				table.selectCell(cycle, peer, false, parameters)
+				table.addHeldCell(cycle, peer, parameters)
 				table.recordArrival(cycle, message.Tag{}, uint32(cycle+1))
 			}
 		}

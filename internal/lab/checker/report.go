@@ -25,8 +25,6 @@ type Measurements struct {
 	RelayLoads []uint64
 	// MaxSenderCopies is the most cells that an honest sender uploaded for one tree.
 	MaxSenderCopies int
-	// MaxMergedCopies is the most copies of one window that reached its merge relay.
-	MaxMergedCopies int
 	// MaxPSSBytes is the largest proportional set size of an honest node.
 	MaxPSSBytes uint64
 	// NotApplied names the scenario's settings that the driver ignored.
@@ -135,9 +133,7 @@ type Report struct {
 	// SimulatedS includes the warm-up and the drain.
 	SimulatedS float64 `json:"simulated_s"`
 
-	// rootCellCount is Measurements.MaxSenderCopies.
-	rootCellCount int
-	milestones    []milestones
+	milestones []milestones
 }
 
 // BuildReport checks the record against every promise but P4, which
@@ -166,8 +162,8 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 	report.StoredBroadcasts = checker.collectStoredBroadcasts(reaches)
 	checker.checkAnswers(report, reaches, excesses, measurements.End)
 	checker.checkRecovery(report, reaches, excesses, measurements.End)
-	report.ColluderUptimes, report.rootCellCount = checker.listColluderUptimes(measurements.End), measurements.MaxSenderCopies
-	report.CheckSenderCopies(plan.Parameters, measurements.MaxMergedCopies)
+	report.ColluderUptimes = checker.listColluderUptimes(measurements.End)
+	report.checkSenderCopies(plan.Parameters.Fanout.BranchingFactor(), measurements.MaxSenderCopies)
 	for _, failure := range measurements.Failures {
 		report.Violations = append(report.Violations, Violation{"health", failure})
 	}

@@ -122,7 +122,7 @@ func TestAllClearNeedsEveryPromise(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
-			f.plan.Adversary.Share, f.measurements.MaxSenderCopies, f.measurements.MaxMergedCopies = MaxAdversaryShare, 1, 3
+			f.plan.Adversary.Share, f.measurements.MaxSenderCopies = MaxAdversaryShare, 3
 			f.accept(0, 1, 2)
 			f.deliverToAll(0, 1, 2)
 			shares := newNamedShares(f.plan, nameSenders(30, 1000))

@@ -13,16 +13,16 @@ func (g *generator) writeTree() (isThinned bool) {
 		g.writeKeyWithChance(0.15, "max_burst_size", 1)
 		return false
 	}
-	fanout := choose(g, shape.Fanout{1, 1, 1, 1, 3}, shape.Fanout{1, 1, 1, 1, 3}, shape.Fanout{1, 1, 1, 1, 1, 3})
-	window := choose(g, 2, 4, 10)
+	fanout := choose(g, shape.Fanout{3, 1, 1, 1, 1}, shape.Fanout{4, 1, 1, 1, 2}, shape.Fanout{4, 1, 1, 1, 1, 1})
+	maxCopyCount := 1 + g.random.IntN(fanout[0])
 	g.writeKey("fanout", fanout)
 	g.writeKey("merge_layer", 4+g.random.IntN(fanout.LayerCount()-4))
-	g.writeKey("merge_window", window)
-	g.writeKey("min_copy_count", 1+g.random.IntN(window/2))
+	g.writeKey("min_copy_count", 1+g.random.IntN(maxCopyCount))
+	g.writeKey("max_copy_count", maxCopyCount)
 	g.writeKey("max_burst_size", 6)
 	g.writeKeyWithChance(0.5, "round_ms", 500)
 	if isThinned = g.sampleChance(0.4); isThinned {
-		g.writeKey("thinning_layer", 1+g.random.IntN(3))
+		g.writeKey("thinning_layer", 3+g.random.IntN(2))
 	}
 	return isThinned
 }

@@ -230,13 +230,8 @@ func (scenario *Scenario) Expand() (*Plan, error) {
 }
 
 // GetLeastRetryLatency returns the least time from a submission to the release of its second burst.
-func (plan *Plan) GetLeastRetryLatency(number int) time.Duration {
+func (plan *Plan) GetLeastRetryLatency() time.Duration {
 	treeDuration := estimateReleaseDelay(plan.Parameters) - roster.ToDuration(plan.Parameters.RoundMs)
-	planned, parameters := plan.Submissions[number], plan.Parameters
-	isLarge := plan.HasLargeNetworkRules || plan.PeerCount >= roster.MinAnonymousMemberCount
-	if parameters.MergeLayer != 0 && !planned.IsUnlimited && (isLarge || planned.Channel != None && parameters.MaxChannelLength > 1) {
-		treeDuration += roster.ToDuration((parameters.MergeWindow - 1) * parameters.RoundMs)
-	}
 	return 2*treeDuration + roster.ToDuration(plan.Parameters.RetryDelayMs)
 }
 

@@ -27,7 +27,7 @@ func TestExplicitZeroIsNotReplacedByADefault(t *testing.T) {
 }
 
 func TestFanoutOverrideKeepsExplicitLayers(t *testing.T) {
-	plan := mustExpand(t, "peers = 1000\nparameters = {merge_layer = 4}\n"+onePhase, Overrides{Fanout: shape.Fanout{1, 1, 1, 1, 1, 3}})
+	plan := mustExpand(t, "peers = 1000\nparameters = {merge_layer = 4}\n"+onePhase, Overrides{Fanout: shape.Fanout{6, 1, 1, 1, 1, 1}})
 	if parameters := plan.Parameters; parameters.MergeLayer != 4 || parameters.ThinningLayer != 0 {
 		t.Errorf("merge_layer is %d and thinning_layer is %d; expected 4 and 0", parameters.MergeLayer, parameters.ThinningLayer)
 	}

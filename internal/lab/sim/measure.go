@@ -89,7 +89,7 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 		measurements.Failures = append(measurements.Failures, honest.application.failures...)
 	}
 	simulation.recordCheckpoints()
-	measurements.MaxSenderCopies, measurements.MaxMergedCopies = simulation.countCopies()
+	measurements.MaxSenderCopies = simulation.countCopies()
 	for _, size := range result.Traffic.IngressBytes {
 		measurements.IngressBytes += size
 	}

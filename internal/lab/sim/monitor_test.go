@@ -23,11 +23,11 @@ const mergingNetwork = `
 	large_network_rules = true
 	cipher_suite = "fast"
 	[parameters]
-	fanout = [1, 1, 1, 1, 1, 1, 1, 1, 1, 3]
-	merge_layer = 8
-	merge_window = 10
-	min_copy_count = 3
-	thinning_layer = 4
+	fanout = [9, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]
+	merge_layer = 11
+	min_copy_count = 2
+	max_copy_count = 6
+	thinning_layer = 5
 	quiet_skip_count = 2
 	round_ms = 550
 	trees_per_round = 1

@@ -17,7 +17,6 @@ import (
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
-	"treecast/internal/lab/adversary/observation"
 	"treecast/internal/lab/scenario"
 )
 
@@ -29,12 +28,10 @@ type Controller struct {
 	// A sender writes a burst a whole tree before any leaf reads it, so the result
 	// does not depend on the order in which peers run.
 	mutex sync.Mutex
-	// bursts holds the round of each burst's latest leaf cells.
+	// bursts holds the round of each burst's latest tree.
 	bursts map[message.ID][]uint64
-	// burstSizes holds the attempts of each burst. A window is one attempt.
+	// burstSizes holds the attempts of each burst.
 	burstSizes map[message.ID][]int
-	// disclosure is nil without control.disclose_trees.
-	disclosure *observation.Disclosure
 }
 
 // New returns the Controller for the [control] table of plan.
@@ -45,33 +42,12 @@ func New(plan *scenario.Plan) (*Controller, error) {
 			plan.Control.Weakness, strings.Join(slices.Sorted(maps.Keys(weaknesses)), ", "))
 	}
 	controller := &Controller{plan: plan, newWeakness: newWeakness, bursts: map[message.ID][]uint64{}, burstSizes: map[message.ID][]int{}}
-	if plan.Control.DisclosesTrees {
-		controller.disclosure = &observation.Disclosure{TreeRounds: map[string][]uint64{}, FirstHops: map[uint64]map[roster.Index]roster.Index{}}
-	}
 	return controller, nil
-}
-
-// GetDisclosure returns nil without control.disclose_trees. No peer may run during or after the call.
-func (controller *Controller) GetDisclosure() *observation.Disclosure { return controller.disclosure }
-
-// discloseTree takes the first cell of a sender's tree, and the messages that it carries outside a window.
-func (controller *Controller) discloseTree(sender roster.Index, root wire.AddressedPacket, ids []message.ID) {
-	disclosure, round := controller.disclosure, root.Packet.Cell.Round
-	controller.mutex.Lock()
-	defer controller.mutex.Unlock()
-	if disclosure.FirstHops[round] == nil {
-		disclosure.FirstHops[round] = map[roster.Index]roster.Index{}
-	}
-	disclosure.FirstHops[round][sender] = root.To
-	for _, id := range ids {
-		disclosure.TreeRounds[id.String()] = append(disclosure.TreeRounds[id.String()], round)
-	}
 }
 
 // WrapCore takes a node.Node that has had no event, and returns the core to run.
 func (controller *Controller) WrapCore(core node.Core, config node.Config) node.Core {
-	// No estimator subtracts the colluders' own cover windows.
-	if !controller.plan.Peers[config.Self].IsAdversary || controller.plan.Control.Weakness == noCoverWindowsName {
+	if !controller.plan.Peers[config.Self].IsAdversary {
 		// A new node is due at once, so its next tick is the present.
 		base := newSender(controller, config, core.NextTick())
 		if core = base; controller.newWeakness != nil {
@@ -91,28 +67,27 @@ func (controller *Controller) CountBursts(id message.ID) int {
 	return len(controller.bursts[id])
 }
 
-// ListBurstSizes returns the number of trees in each of those bursts, and 1 for a burst of windows.
+// ListBurstSizes returns the number of trees in each of those bursts.
 func (controller *Controller) ListBurstSizes(id message.ID) []int {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
 	return slices.Clone(controller.burstSizes[id])
 }
 
-// recordTree takes a tree that carries a message. The copies of a burst of windows leave by its latest leafRound, and the
-// other trees of a burst follow each other sooner than a retry can.
-func (controller *Controller) recordTree(id message.ID, rootRound, leafRound uint64) {
+// recordTree takes a root cell that carries a message. The trees of a burst follow each other sooner than a retry can.
+func (controller *Controller) recordTree(id message.ID, round uint64) {
 	parameters := controller.plan.Parameters
 	retryInterval := schedule.NewTimetable(parameters).TreeDuration() + roster.ToDuration(parameters.RetryDelayMs)
 	retryRoundCount := uint64(retryInterval / roster.ToDuration(parameters.RoundMs))
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
-	if bursts := controller.bursts[id]; len(bursts) > 0 && rootRound <= bursts[len(bursts)-1] {
-		bursts[len(bursts)-1] = max(bursts[len(bursts)-1], leafRound)
-	} else if len(bursts) > 0 && rootRound-bursts[len(bursts)-1] < retryRoundCount {
+	switch bursts := controller.bursts[id]; {
+	case len(bursts) > 0 && round <= bursts[len(bursts)-1]:
+	case len(bursts) > 0 && round-bursts[len(bursts)-1] < retryRoundCount:
 		controller.burstSizes[id][len(bursts)-1]++
-		bursts[len(bursts)-1] = leafRound
-	} else {
-		controller.bursts[id] = append(bursts, leafRound)
+		bursts[len(bursts)-1] = round
+	default:
+		controller.bursts[id] = append(bursts, round)
 		controller.burstSizes[id] = append(controller.burstSizes[id], 1)
 	}
 }

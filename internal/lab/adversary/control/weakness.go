@@ -19,12 +19,9 @@ import (
 	"treecast/internal/format/wire"
 )
 
-const noCoverWindowsName = "no_cover_windows"
-
 // weaknesses maps each value of control.weakness to the wrapper of a weakened node.
 var weaknesses = map[string]func(base *sender) node.Core{
 	"no_cover":                func(base *sender) node.Core { return noCover{base} },
-	noCoverWindowsName:        newNoCoverWindows,
 	"self_release":            func(base *sender) node.Core { return selfRelease{base, func(*message.Message) bool { return true }} },
 	"self_release_amendments": func(base *sender) node.Core { return selfRelease{base, (*message.Message).ClaimsAmendment} },
 	"self_release_replies":    func(base *sender) node.Core { return selfRelease{base, claimsReply} },
@@ -57,24 +54,6 @@ func (weak noCover) TakeActions() node.Actions {
 	actions := weak.sender.TakeActions()
 	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
 		return isFirstHop(outgoing) && !slices.Contains(weak.attemptCells, outgoing.Packet.Cell)
-	})
-	return actions
-}
-
-// noCoverWindows emits a delayed copy only when it carries a message.
-type noCoverWindows struct{ *sender }
-
-func newNoCoverWindows(base *sender) node.Core {
-	base.tap.isPermanent = true
-	base.readOutbox(base.config.Outbox)
-	return noCoverWindows{base}
-}
-
-func (weak noCoverWindows) TakeActions() node.Actions {
-	actions := weak.sender.TakeActions()
-	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
-		cell := outgoing.Packet.Cell
-		return isFirstHop(outgoing) && !slices.Contains(weak.attemptCells, cell) && weak.readRelease(cell).round != cell.Round
 	})
 	return actions
 }

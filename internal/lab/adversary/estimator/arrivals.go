@@ -154,7 +154,7 @@ func (a *analysis) listPatterns(sent *broadcast, burstSizes []int) (patterns []b
 
 // computeWindowLikelihood returns the likelihood of sightings if a broadcast goes on in windows from the round start.
 func (a *analysis) computeWindowLikelihood(sightings []uint64, start uint64) float64 {
-	likelihood, release := 1.0, start+uint64(a.Roster.Parameters.MergeWindow)-1
+	likelihood, release := 1.0, start
 	for _, round := range sightings {
 		period := uint64(a.countRetryRounds(round))
 		for ; a.mergeLayer != 0 && release < round; release += period {
@@ -173,7 +173,7 @@ func (a *analysis) computeWindowLikelihood(sightings []uint64, start uint64) flo
 // so it takes each round from the first release on to be equally likely.
 func (a *analysis) computeOverlapLikelihood(sightings []uint64, start uint64) float64 {
 	windowCount := a.Roster.GetChannelBudget().GetBurstLimit(1)
-	if a.mergeLayer == 0 || windowCount < 2 || len(sightings) == 0 || sightings[0] < start+uint64(a.Roster.Parameters.MergeWindow)-1 {
+	if a.mergeLayer == 0 || windowCount < 2 || len(sightings) == 0 || sightings[0] < start {
 		return 0
 	}
 	sightingRate := a.sightingShare * float64(windowCount) / float64(windowCount+a.countRetryRounds(sightings[0]))

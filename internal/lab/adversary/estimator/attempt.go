@@ -69,7 +69,7 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 		hasBegun := spreads[index].firstMs < releaseMs+min(leafWindowMs, view.RoundDuration().Milliseconds())
 		isFirstRelease := hasBegun && spreads[index].firstMs >= releaseMs
 		isSpreading := isFirstRelease || hasBegun && releaseMs < spreads[index].meanMs
-		if len(leaves) == 0 && (!isSpreading || view.isMerged[index] && !isFirstRelease) {
+		if len(leaves) == 0 && (!isSpreading || view.mergeLayer != 0 && !isFirstRelease) {
 			continue
 		}
 		traced := attempt{round: round.Number, isCertain: len(leaves) > 0, dropScores: dropScores, split: view.newSplitEvidence(roundIndex)}
@@ -101,7 +101,7 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 		if view.mergeLayer == 0 {
 			traced.byCrossing = g.traceBack(seeds, view.fanout.LayerCount(), true)
 		} else {
-			traced.merges, traced.copies = g.traceMerge(seeds, view.isMerged[index])
+			traced.merges, traced.copies = g.traceMerge(seeds)
 		}
 		attempts[index] = traced
 	}

@@ -68,8 +68,7 @@ var definitions = []definition{
 	{name: "cover_ends", evidence: []evidenceKind{evidenceCoverEnds}},
 	{name: "missed_tick", evidence: slices.Concat(timerEvidence, countingEvidence)},
 	{name: "frequent_timer", evidence: slices.Concat(timerEvidence, countingEvidence), usesFrequency: true},
-	{name: "delayed_copies", evidence: []evidenceKind{evidenceDelayedCopies}},
-	{name: "chained_windows", evidence: append([]evidenceKind{evidenceDelayedCopies, evidenceChainedFailures}, countingEvidence...)},
+	{name: "chained_windows", evidence: append([]evidenceKind{evidenceChainedFailures}, countingEvidence...)},
 	{name: "long_silence", evidence: append([]evidenceKind{evidenceSilence}, countingEvidence...)},
 	{name: "silent_end", evidence: append([]evidenceKind{evidenceSilence, evidenceSilentEnd}, countingEvidence...)},
 	{name: "busiest_sender", evidence: []evidenceKind{evidenceBusiest}},
@@ -80,7 +79,6 @@ var definitions = []definition{
 	{name: "tree_rate", evidence: append([]evidenceKind{evidenceTreeRate}, countingEvidence...)},
 	{name: "returned_desk", evidence: []evidenceKind{evidenceReturns, evidenceAllAttempts, evidenceDrops, evidenceWindows, evidenceUptime}},
 	{name: "stopped_retries", evidence: []evidenceKind{evidenceStoppedRetries, evidenceReturns, evidenceAllAttempts, evidenceDrops, evidenceWindows}},
-	{name: "disclosed_trees", evidence: []evidenceKind{evidenceDisclosedSeries}},
 }
 
 // Result holds one estimator's guesses.
@@ -124,13 +122,10 @@ type analysis struct {
 	downtime
 	silenceModel
 	busiestScores scores
-	disclosureModel
 	// absences is in ascending order of peer.
 	absences []absence
-	// seriesScores and disclosedScores are results of scoreSeries.
-	seriesScores, disclosedScores map[observation.Digest]scores
-	// delayedRounds is indexed by the round of the release.
-	delayedRounds map[uint64]*delayedRound
+	// seriesScores is the result of scoreSeries.
+	seriesScores map[observation.Digest]scores
 }
 
 // Inspector receives an estimator's scores, by peer, after the last message of a channel, and
@@ -152,18 +147,16 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 	}
 	channels, starts := splitChannels(broadcasts)
 	a.assignTicks(channels)
-	a.fitDisclosureModel(summaries, broadcasts)
 	a.fitWindowModel(summaries, broadcasts)
 	a.fitArrivalModel(broadcasts)
-	a.traceDelayedCopies(broadcasts)
 	a.fitSilenceModel(broadcasts)
 	a.busiestScores = a.scoreBusiest(broadcasts)
-	a.seriesScores, a.disclosedScores = a.scoreSeries(broadcasts, a.addSeries), a.scoreDisclosedSeries(broadcasts)
+	a.seriesScores = a.scoreSeries(broadcasts, a.addSeries)
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {
 		usesTimer := slices.ContainsFunc(defined.evidence, func(kind evidenceKind) bool { return slices.Contains(timerEvidence, kind) })
-		usesSeries := slices.Contains(defined.evidence, evidenceLinkedTips) || slices.Contains(defined.evidence, evidenceDisclosedSeries)
+		usesSeries := slices.Contains(defined.evidence, evidenceLinkedTips)
 		results[index] = Result{defined.name, !defined.isPerBroadcast, usesTimer, usesSeries, make([]Guess, len(broadcasts))}
 	}
 	a.fitMarkEndModel(channels)
@@ -200,7 +193,7 @@ func (view *network) traceBroadcasts() ([]broadcast, []roundSummary) {
 
 	broadcasts := make([]broadcast, len(view.Messages))
 	for index, seen := range view.Messages {
-		broadcasts[index].Message, broadcasts[index].isMerged = seen, view.isMerged[index]
+		broadcasts[index].Message, broadcasts[index].isMerged = seen, view.mergeLayer != 0
 		if index > 0 && view.Messages[index-1].Tag == seen.Tag {
 			broadcasts[index].predecessor = &broadcasts[index-1]
 			broadcasts[index-1].hasSuccessor = true

@@ -85,9 +85,6 @@ const (
 	evidenceMissedTicks
 	// As evidenceAllAttempts, without the weak traces.
 	evidenceStrongTraces
-	// Those that may have emitted a delayed cell that merges in the last round of one of the channel's windows, weighed
-	// against that round's cover windows.
-	evidenceDelayedCopies
 	// As evidenceFailedWindows, for a channel whose broadcasts each follow an acceptance.
 	evidenceChainedFailures
 	// Those whose outages explain an unusually long interval of a channel, and the round in which it resumed.
@@ -110,8 +107,6 @@ const (
 	evidenceReturns
 	// Those that stopped between an attempt that only colluders saw and the retry that did not follow.
 	evidenceStoppedRetries
-	// As evidenceLinkedTips, with the knowledge of observation.Disclosure (disclosure.go).
-	evidenceDisclosedSeries
 	evidenceKindCount
 )
 
@@ -139,7 +134,6 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceFailedWindows:   (*analysis).addFailedWindows,
 	evidenceMissedTicks:     (*analysis).addMissedTicks,
 	evidenceStrongTraces:    (*analysis).addStrongTraces,
-	evidenceDelayedCopies:   (*analysis).addDelayedCopies,
 	evidenceChainedFailures: (*analysis).addChainedFailures,
 	evidenceSilence:         (*analysis).addSilence,
 	evidenceSilentEnd:       (*analysis).addSilentEnd,
@@ -151,7 +145,6 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceTreeRate:        (*analysis).addTreeRate,
 	evidenceReturns:         (*analysis).addReturns,
 	evidenceStoppedRetries:  (*analysis).addStoppedRetries,
-	evidenceDisclosedSeries: (*analysis).addDisclosedSeries,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

@@ -13,9 +13,8 @@ type network struct {
 	schedule.Timetable
 	fanout    shape.Fanout
 	peerCount int
-	// mergeLayer is 0 if copies do not merge. isMerged is parallel to Log.Messages.
+	// mergeLayer is 0 if copies do not merge.
 	mergeLayer int
-	isMerged   []bool
 	// treeRounds lists the rounds that have trees, which a quiet network skips.
 	treeRounds []uint64
 	// treeCount is the number of trees in one round, and suspects lists the honest peers.
@@ -29,7 +28,7 @@ type network struct {
 func newNetwork(log *observation.Log) *network {
 	parameters, duties := log.Roster.Parameters, schedule.New(log.Roster)
 	view := &network{Log: log, Timetable: duties.Timetable, fanout: parameters.Fanout, peerCount: log.Roster.MemberCount()}
-	view.mergeLayer, view.isMerged = int(parameters.MergeLayer), findMergedMessages(log)
+	view.mergeLayer = int(parameters.MergeLayer)
 	view.treeRounds = listTreeRounds(log)
 	view.treeCount = float64(view.peerCount) * float64(parameters.TreesPerRound)
 	for peer := range roster.Index(view.peerCount) {

@@ -62,7 +62,7 @@ func (a *analysis) computeHourShare(sent *broadcast, down absence) float64 {
 // Its wait is uniform within an unknown limit, which is uniform on a logarithmic scale.
 func (a *analysis) computeReturnDensity(down absence, release uint64) float64 {
 	// A starting node awaits the longest window of its earlier process, and then the retry delay.
-	minDelay := a.GetMaxReleaseDelay() + roster.ToDuration(a.Roster.Parameters.RetryDelayMs)
+	minDelay := a.GetMaxTreeDuration() + roster.ToDuration(a.Roster.Parameters.RetryDelayMs)
 	wait := a.GetRoundStart(release).Sub(a.GetRoundStart(down.returnRound)) - minDelay
 	maxWait := outbox.ComputeDeferralSpread(a.Roster) + renewalDelay
 	if down.returnRound == 0 || wait < 0 || wait > maxWait {

@@ -78,7 +78,7 @@ func (a *analysis) addSilence(total scores, sent *broadcast) {
 		return
 	}
 	// A node that has started waits for a window of its earlier process, and for the retry delay.
-	startDelay := uint64((a.GetMaxReleaseDelay() + roster.ToDuration(a.Roster.Parameters.RetryDelayMs)) / a.RoundDuration())
+	startDelay := uint64((a.GetMaxTreeDuration() + roster.ToDuration(a.Roster.Parameters.RetryDelayMs)) / a.RoundDuration())
 	for _, peer := range a.suspects {
 		score, runningSince := float32(0), sent.predecessor.firstRound
 		for _, down := range a.listOutages(peer, runningSince) {

@@ -56,10 +56,12 @@ func (view *network) measureTickSpacing(channels [][]broadcast) float64 {
 // countRetryRounds returns the rounds from the end of a failed window to that of the next one, which ends with release.
 func (view *network) countRetryRounds(release uint64) int {
 	parameters := view.Roster.Parameters
-	span := int(release - view.getWindowStart(release))
-	stride := max(span/max(int(parameters.MergeWindow)-1, 1), 1)
+	stride := 1
+	if index, exists := slices.BinarySearch(view.treeRounds, release); exists && index > 0 {
+		stride = int(release - view.treeRounds[index-1])
+	}
 	wait := view.TreeDuration() + roster.ToDuration(parameters.RetryDelayMs-deadlineToleranceMs)
-	return span + stride*int(math.Ceil(float64(wait)/float64(view.RoundDuration())/float64(stride)))
+	return stride * int(math.Ceil(float64(wait)/float64(view.RoundDuration())/float64(stride)))
 }
 
 // countRetries returns the failed windows that explain a delay, or 0 if none do.

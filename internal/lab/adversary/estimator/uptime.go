@@ -81,7 +81,7 @@ func (a *analysis) addCrashes(total scores, sent *broadcast) {
 	stopRound := sent.rounds[len(sent.rounds)-1] + countRounds(uint32(observation.AcceptanceDelay.Milliseconds())) + 2
 	a.addCoincidences(total, a.stops, stopRound, stopRound+a.burstSpan)
 	// A starting node also waits for the longest window of its earlier process.
-	round := sent.rounds[0] - uint64((a.GetMaxReleaseDelay()-a.TreeDuration())/a.RoundDuration())
+	round := sent.rounds[0]
 	a.addCoincidences(total, a.starts, round-countRounds(parameters.RetryDelayMs+readyDelayMs)-2,
 		round-countRounds(parameters.RetryDelayMs)-1)
 }

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	windowParameters = `
+	mergeParameters = `
 		[parameters]
-		fanout = [1, 1, 1, 1, 3]
+		fanout = [4, 1, 1, 1, 1]
 		merge_layer = 4
-		merge_window = 10
+		max_copy_count = 3
 		min_copy_count = 2
 		round_ms = 500
 		slot_ms = 200
@@ -54,11 +54,11 @@ func TestBurstsAreCountedAndForcedToFail(t *testing.T) {
 		keys       string
 		burstCount int
 	}{
-		"windows":       {failures + channelPhase + windowParameters, 3},
-		"roster update": {failures + rosterUpdate + channelPhase + windowParameters, 3},
+		"merge":         {failures + channelPhase + mergeParameters, 3},
+		"roster update": {failures + rosterUpdate + channelPhase + mergeParameters, 3},
 		"quiet pace": {
 			"phase = [{duration_s = 70}, {duration_s = 30, rate = 1, payload_size = 8, channel_share = 1, channel_length = 2}]" +
-				windowParameters + "quiet_skip_count = 2", 1,
+				mergeParameters + "quiet_skip_count = 2", 1,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,7 +75,7 @@ func TestBurstsAreCountedAndForcedToFail(t *testing.T) {
 
 func TestPoolsOfTheLogFollowARosterUpdate(t *testing.T) {
 	t.Parallel()
-	_, outcome := simulateDocument(t, rosterUpdate+channelPhase+windowParameters+"min_pool_size = 8")
+	_, outcome := simulateDocument(t, rosterUpdate+channelPhase+mergeParameters+"min_pool_size = 8")
 	log := outcome.Log
 	for _, round := range log.Rounds[len(log.Rounds)-20:] {
 		pools := log.ListPools(round.Number)
@@ -87,32 +87,10 @@ func TestPoolsOfTheLogFollowARosterUpdate(t *testing.T) {
 	}
 }
 
-func TestCopiesAreCountedPerWindow(t *testing.T) {
+func TestDecoysCountAgainstTheBoundOnCopies(t *testing.T) {
 	t.Parallel()
-	result, outcome := simulateDocument(t, channelPhase+windowParameters)
-	if simulated, observed := *result.Report.SenderCopiesMax, countMergedCopies(outcome.Log); simulated != 3 || observed != 3 {
-		t.Errorf("sender_copies_max is %d, and colluders saw up to %d copies; expected b = 3", simulated, observed)
-	}
-}
-
-// The corrupt directory claims that no tree arrives, which asks for the largest bursts.
-func TestRetriedOneShotBroadcastGoesOnInWindows(t *testing.T) {
-	t.Parallel()
-	_, outcome := simulateDocument(t, `
-		adversary.corrupt_directory = true
-		large_network_rules = true
-		control = {failed_bursts = 7}
-		phase = [{duration_s = 10}, {duration_s = 1, burst_share = 0.5, payload_size = 8}]`+windowParameters+"max_burst_size = 6")
-	sightingCount := 0
-	for _, round := range outcome.Log.Rounds {
-		for _, cell := range round.Cells {
-			if int(cell.Layer) == outcome.Log.Roster.Parameters.Fanout.LayerCount() && cell.Output != 0 {
-				sightingCount++
-			}
-		}
-	}
-	// A release has 0.3 colluding leaves. Eight bursts have 48 releases, and one burst and seven windows 13.
-	if mean := sightingCount / len(outcome.Truths); mean > 8 {
-		t.Errorf("colluding leaves saw each broadcast %d times; expected about 4", mean)
+	result, _ := simulateDocument(t, channelPhase+mergeParameters)
+	if count := *result.Report.SenderCopiesMax; count != 4 {
+		t.Errorf("sender_copies_max is %d; expected b = 4", count)
 	}
 }

@@ -63,7 +63,7 @@ func Simulate(ctx context.Context, plan *scenario.Plan, options sim.Options) (*s
 	if err != nil {
 		return nil, nil, err
 	}
-	return result, analyze(plan, result.Report, collector, controller.CountBursts, controller.GetDisclosure()), nil
+	return result, analyze(plan, result.Report, collector, controller.CountBursts), nil
 }
 
 // Observe is Simulate without the estimators. The Log is nil if the run had no colluder.
@@ -100,12 +100,9 @@ func recordObservations(ctx context.Context, plan *scenario.Plan, options sim.Op
 	return result, collector, nil
 }
 
-func analyze(plan *scenario.Plan, report *checker.Report, collector *observation.Collector, countBursts func(message.ID) int,
-	disclosure *observation.Disclosure,
-) *Outcome {
+func analyze(plan *scenario.Plan, report *checker.Report, collector *observation.Collector, countBursts func(message.ID) int) *Outcome {
 	outcome, isSeen := &Outcome{Log: collector.BuildLog()}, map[string]bool{}
 	if outcome.Log != nil {
-		outcome.Log.Disclosure = disclosure
 		for _, seen := range outcome.Log.Messages {
 			isSeen[seen.ID] = true
 		}

@@ -72,9 +72,7 @@ func TestPositiveControls(t *testing.T) {
 		{"long-bursts", "arrival_pattern", "mixed_retries"},
 		{"parallel-trees", "tree_rate", "root_copies"},
 		{"linked-tips", "linked_tips", "arrival_pattern"},
-		{"linked-tips", "disclosed_trees", "linked_tips"},
 		{"returned-desk", "returned_desk", "combined"},
-		{"stopped-retries", "stopped_retries", "combined"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -111,6 +109,12 @@ func TestShortLateAcceptanceControlOverPooledSeeds(t *testing.T) {
 func TestSignedHourControlOverPooledSeeds(t *testing.T) {
 	t.Parallel()
 	checkPooledControl(t, "signed-hour", 3, 1, "signed_hour", "crash_time")
+}
+
+// One run of this control has about 25 tips.
+func TestStoppedRetriesControlOverPooledSeeds(t *testing.T) {
+	t.Parallel()
+	checkPooledControl(t, "stopped-retries", 8, 1, "stopped_retries", "combined")
 }
 
 // checkPooledControl is TestPositiveControls for the sum of seedCount runs, whose channels have channelLength.

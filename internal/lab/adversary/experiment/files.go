@@ -31,11 +31,10 @@ func AnalyzeFiles(plan *scenario.Plan, report *checker.Report, directory fs.FS, 
 			burstCounts[stored.ID] = 2
 		}
 	}
-	outcome := analyze(plan, report, collector, func(id message.ID) int { return burstCounts[id] }, nil)
+	outcome := analyze(plan, report, collector, func(id message.ID) int { return burstCounts[id] })
 	if outcome.Log == nil {
 		return outcome, nil
 	}
-	report.CheckSenderCopies(plan.Parameters, countMergedCopies(outcome.Log))
 	incomplete := slices.DeleteFunc(slices.Clone(report.ColluderUptimes), func(uptime checker.Uptime) bool {
 		return uptime.Until-uptime.From < maxStreamLag ||
 			collector.HasStream(uptime.Peer, origin.Add(uptime.Until-maxStreamLag), origin.Add(uptime.Until))
@@ -46,18 +45,4 @@ func AnalyzeFiles(plan *scenario.Plan, report *checker.Report, directory fs.FS, 
 			observation.StreamPattern, len(incomplete), incomplete[0].Peer)})
 	}
 	return outcome, nil
-}
-
-// countMergedCopies returns the most honest parents from which a colluding merge relay received one cell.
-func countMergedCopies(log *observation.Log) (maxCount int) {
-	for _, round := range log.Rounds {
-		counts := map[observation.Digest]int{}
-		for _, cell := range round.Cells {
-			if uint32(cell.Layer) == log.Roster.Parameters.MergeLayer && !log.Colluders.Contains(cell.Parent) {
-				counts[cell.Input]++
-				maxCount = max(maxCount, counts[cell.Input])
-			}
-		}
-	}
-	return maxCount
 }

@@ -14,7 +14,7 @@ func TestDeliveryTimeRevealsRetries(t *testing.T) {
 		parameters = {fanout = [1, 1, 1], max_burst_size = 1}
 		phase = [{duration_s = 30, rate = 3, payload_size = 8}]`)
 	checkSlowBroadcasts(t, `
-		parameters = {fanout = [1, 1, 1, 1, 1], merge_layer = 4, merge_window = 10, min_copy_count = 1}
+		parameters = {fanout = [1, 1, 1, 1, 1], merge_layer = 4, max_copy_count = 1, min_copy_count = 1}
 		phase = [{duration_s = 90, rate = 1, payload_size = 8, channel_share = 1, channel_length = 1}]`)
 }
 

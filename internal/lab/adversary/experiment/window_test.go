@@ -15,7 +15,6 @@ func TestWindowControls(t *testing.T) {
 		{"short-stem", "channel_intersection", "window_drops"},
 		{"early-thinning", "cover_ends", "combined"},
 		{"missed-ticks", "missed_tick", "late_copies"},
-		{"no-cover-windows", "delayed_copies", "combined"},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -37,9 +36,8 @@ func TestCovertMethodsCauseRetries(t *testing.T) {
 		_, _, outcome := simulate(t, "short-window", 1, func(edited *scenario.Scenario) {
 			edited.Adversary.Behavior, edited.Adversary.Count = "covert", methods
 			edited.Phases[0].ChannelLength, edited.Phases[0].Rate = 4, 130
-			edited.Parameters.MergeWindow, edited.Parameters.MinCopyCount = 4, 2
-			edited.Parameters.Fanout[edited.Parameters.Fanout.LayerCount()-1] = 4 // b permits 2 to 4 copies
-			edited.Parameters.ThinningLayer, edited.Parameters.MaxBroadcastRate = 2, 40
+			edited.Parameters.Fanout[0], edited.Parameters.MinCopyCount, edited.Parameters.MaxCopyCount = 4, 2, 4
+			edited.Parameters.ThinningLayer, edited.Parameters.MaxBroadcastRate = 3, 40
 			edited.Parameters.BatchSize, edited.DrainLimit, edited.AllowsPending = 8, 30, true
 		})
 		for _, truth := range outcome.Truths {
@@ -49,7 +47,7 @@ func TestCovertMethodsCauseRetries(t *testing.T) {
 	}
 	const dropFirst = 1
 	baseline := countRetries(t, dropFirst)
-	for name, methods := range map[string]int{"delayed": 4, "few": 8, "merged": 16, "leaves": 32, "flood": 128} {
+	for name, methods := range map[string]int{"leaves": 32, "flood": 128} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			count := countRetries(t, dropFirst+methods)

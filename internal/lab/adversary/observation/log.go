@@ -28,8 +28,6 @@ type Log struct {
 	// Rounds are in ascending order, and Messages in the order of tag and sequence.
 	Rounds   []*Round
 	Messages []*Message
-	// Disclosure is nil unless a simulation sets control.disclose_trees. An export omits it.
-	Disclosure *Disclosure
 }
 
 // GetRoster returns the roster from which the pools of round follow.

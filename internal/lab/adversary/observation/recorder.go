@@ -98,12 +98,11 @@ func (recorder *recorder) recordCell(parent roster.Index, cell *wire.Cell) {
 		return
 	}
 	received := Cell{
-		Input: getDigest(cell.Body), Parent: parent, Relay: recorder.config.Self, Layer: cell.Layer, Delay: cell.Delay,
+		Input: getDigest(cell.Body), Parent: parent, Relay: recorder.config.Self, Layer: cell.Layer,
 		ReceivedMs: int32(recorder.now.Sub(recorder.timetable.GetRoundStart(cell.Round)).Milliseconds()),
 	}
 	if len(peeled.Children) > 0 {
 		received.Output = getDigest(peeled.Children[0].Packet.Cell.Body)
-		received.ChildDelay = peeled.Children[0].Packet.Cell.Delay
 	} else if len(peeled.Content) > 0 {
 		content, err := message.Parse(recorder.config.Roster.NetworkID(), bytes.Clone(peeled.Content))
 		if err != nil {
@@ -121,7 +120,7 @@ func (recorder *recorder) recordHop(child wire.AddressedPacket, isSent bool) {
 	cell := child.Packet.Cell
 	hop := Hop{
 		Body: getDigest(cell.Body), Relay: recorder.config.Self, Child: child.To,
-		Layer: cell.Layer, Delay: cell.Delay, IsSent: isSent,
+		Layer: cell.Layer, IsSent: isSent,
 	}
 	recorder.collector.updateRound(cell.Round, func(round *Round) { round.Hops = append(round.Hops, hop) })
 }
