@@ -49,7 +49,7 @@ func TestModelPrintsJSON(t *testing.T) {
 }
 
 func TestPlanPrintsJSON(t *testing.T) {
-	output, err := runModelCommand(t, "plan --fanout 3,1,1,1,1,2 --fanout 2,2,2 --named 0.03 --linked-named 0.1 --p99-s 8 --ingress 2 --batch-sizes 128 --burst-sizes 3 --trials 5000 --json")
+	output, err := runModelCommand(t, "plan --fanout 3,1,1,1,1,2 --fanout 2,2,2 --named 0.03 --linked-named 0.2 --p99-s 12 --channel-p90-s 12 --ingress 2 --batch-sizes 128 --burst-sizes 3 --trials 5000 --json")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -74,6 +74,7 @@ func TestPlanPrintsParametersThatAScenarioAccepts(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		parsed.Parameters.NotAnonymous = 0 // Every scenario with its own max_channel_length has it.
 		encoded, err := toml.Marshal(parsed.Parameters)
 		if err != nil || "\n"+string(encoded) != table || (parsed.Parameters.MergeLayer != 0) != isMerged {
 			t.Errorf("the scenario has the parameters %s and the error %v; expected %s", encoded, err, table)
@@ -87,11 +88,11 @@ func TestPlanPrintsParametersThatAScenarioAccepts(t *testing.T) {
 func TestModelAndPlanPrintText(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"model --fanout 4,1 --faulty 0.3": "6.765%",
-		"plan --fanout 3,1,1,1,1,2 --named 0.03 --linked-named 0.1 --p99-s 8 --ingress 2 --batch-sizes 128 --burst-sizes 3 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
-		"model --fanout 8,1,1,1,1,1,1,1,1,1,1,1 --merge-layer 11":                                                                         "87.5%  (b-1)/b",
-		"plan --fanout 2,2 --trials 1000":                                      "exceeds an exposure limit",
-		"plan --adversary 0 --fanout 1,1,1,1,1,1,1,1,1,3 --trials 1000 --json": `"drop_bits": 0`,
-		"plan --fanout 8,1,1,1,1,1,1,1,1,1 --p99-s 1":                          "No shape is within",
+		"plan --fanout 3,1,1,1,1,2 --named 0.03 --linked-named 0.2 --p99-s 12 --channel-p90-s 12 --ingress 2 --batch-sizes 128 --burst-sizes 3 --trials 5000": "Recommended: fanout 3,1,1,1,1,2",
+		"model --fanout 8,1,1,1,1,1,1,1,1,1,1,1 --merge-layer 11":       "87.5%  (b-1)/b",
+		"plan --fanout 2,2 --trials 1000":                               "exceeds an exposure limit",
+		"plan --adversary 0 --fanout 1,1,1,1,1,1,1,1,1,3 --trials 1000": "failures 0.000, links 0.000",
+		"plan --fanout 8,1,1,1,1,1,1,1,1,1 --p99-s 1":                   "No shape is within",
 	} {
 		if output, err := runModelCommand(t, commandLine); err != nil || !strings.Contains(output, expected) {
 			t.Errorf("%s: output is %q and error is %v; expected %q", commandLine, output, err, expected)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"gonum.org/v1/plot"
@@ -72,7 +73,7 @@ func drawChannels() *chart {
 		}
 		colluders := roster.NewLeakNetwork(series.peerCount, 1, roster.PromisedEligibleShare)
 		limit := leak.FindLimit(parameters.NewLeakTree(series.peerCount), colluders, roster.MaxNamedShare, roster.ConversationShare)
-		estimates := limit.SampleNamedShares(roster.MaxAnonymousChannelLength, 2000, 1, func(int) float64 { return roster.ConversationShare })
+		estimates := limit.SampleNamedShares(roster.MaxAnonymousChannelLength, 2000, rand.New(rand.NewPCG(1, 0)), func(int) float64 { return roster.ConversationShare })
 		var points plotter.XYs
 		for _, length := range lengths {
 			points = append(points, plotter.XY{X: length, Y: 100 * estimates[int(length)-1].Share})

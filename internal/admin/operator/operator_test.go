@@ -241,7 +241,7 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 	checkParameters := func(signed *roster.Roster, minDelay time.Duration) {
 		expected := roster.NewDefaultParameters(signed.ActiveCount())
 		if signed.ActiveCount() >= roster.MinAnonymousMemberCount {
-			expected.Fanout, expected.MergeLayer = append([]int{1, 1}, expected.Fanout...), 9
+			expected.Fanout, expected.MergeLayer = append(expected.Fanout, 1, 1), expected.MergeLayer+2
 			expected.MaxChannelLength = expected.ComputeChannelLimit(signed.ActiveCount(), signed.RelayCount())
 			expected.MaxBurstSize = 1 // Almost none of the members relay.
 		}
@@ -284,11 +284,13 @@ func TestChannelLengthFallsWithTheShareOfRelays(t *testing.T) {
 }
 
 func TestOverridesOfTheFirstReleaseStayWithinThePromise(t *testing.T) {
-	for _, override := range []Override{{"fanout", "2,1,1,1,1,1,1,1,1,1,1,2"}, {"batch_size", "96"}, {"round_ms", "2800"}} {
+	for _, override := range []Override{{"batch_size", "96"}, {"round_ms", "2800"}} {
 		if err := (Network{Overrides: []Override{override}}).checkAnonymity(); err != nil {
 			t.Errorf("%v: %v", override, err)
 		}
 	}
+	twoPaths := Network{Overrides: []Override{{"fanout", "2,1,1,1,1,1,1,1,1,1,1,2"}}}
+	checkError(t, twoPaths.checkAnonymity(), "would name the sender of")
 	shortSlots := Network{Overrides: []Override{{"batch_size", "96"}, {"slot_ms", "360"}}}
 	checkError(t, shortSlots.checkAnonymity(), "slot_ms is 360")
 }

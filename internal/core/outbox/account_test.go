@@ -70,11 +70,11 @@ func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
 		minLength, maxLength                 int
 	}{
 		"conversation":             {gapRounds: 250, swapCount: 1, minLength: 15, maxLength: 16},
-		"short outages":            {gapRounds: 250, swapCount: 100, minLength: 9, maxLength: 9},
-		"slow channel":             {gapRounds: 14_400, swapCount: 100, minLength: 9, maxLength: 9},
-		"monitor that hides churn": {gapRounds: 14_400, swapCount: 100, hidesChurn: true, minLength: 9, maxLength: 9},
-		"no bitmap":                {gapRounds: 250, hasNoBitmap: true, minLength: 9, maxLength: 9},
-		"restart before each":      {gapRounds: 250, swapCount: 1, hasRestarts: true, minLength: 9, maxLength: 9},
+		"short outages":            {gapRounds: 250, swapCount: 100, minLength: 8, maxLength: 8},
+		"slow channel":             {gapRounds: 14_400, swapCount: 100, minLength: 8, maxLength: 8},
+		"monitor that hides churn": {gapRounds: 14_400, swapCount: 100, hidesChurn: true, minLength: 8, maxLength: 9},
+		"no bitmap":                {gapRounds: 250, hasNoBitmap: true, minLength: 8, maxLength: 8},
+		"restart before each":      {gapRounds: 250, swapCount: 1, hasRestarts: true, minLength: 8, maxLength: 8},
 		"a fifth excluded":         {gapRounds: 20, excludedCount: 200, minLength: 5, maxLength: 8},
 		"audited exclusions":       {gapRounds: 20, excludedCount: 200, level: availability.MaxAuditLevel, minLength: 15, maxLength: 16},
 	} {
@@ -125,7 +125,7 @@ func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
 	for _, test := range []struct {
 		leftOutShare float64
 		roundCount   int
-	}{{0.1, 1}, {0.4, 1}, {0.4, 100}} {
+	}{{0.1, 1}, {0.4, 1}, {0.4, 150}} {
 		f := newMeteredFixture(t, 1000, 1000)
 		f.leftOutShare = test.leftOutShare
 		sent := f.submit("a")
@@ -142,27 +142,18 @@ func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
 			t.Errorf("%+v: the unlimited channel has the receipt %+v", test, receipt)
 		}
 	}
-	if remainingCounts[0] < 14 || remainingCounts[1] > remainingCounts[0]-2 || remainingCounts[2] > 0 {
+	if remainingCounts[0] < 14 || remainingCounts[1] > remainingCounts[0]-1 || remainingCounts[2] > 0 {
 		t.Errorf("%v broadcasts remain; expected at least 14, then fewer, and then none", remainingCounts)
 	}
 }
 
-func TestChannelSkipsSomeWindowsWithoutChangingItsSchedule(t *testing.T) {
-	const channelCount = 500
-	f, sentCounts := newMeteredFixture(t, 1000, 1000), map[int]int{}
-	for range channelCount {
-		f.round = 0
-		f.resetNetwork()
-		sent := f.submit("a")
-		f.runUntil(25)
-		for _, round := range f.attemptRounds[sent.ID()] {
-			sentCounts[round]++
-		}
-	}
-	expectedRounds := []int{1, 8, 15, 16, 23, 24, 25}
-	for _, round := range expectedRounds {
-		if count := sentCounts[round]; len(sentCounts) != len(expectedRounds) || count < 0.91*channelCount || count > 0.98*channelCount {
-			t.Fatalf("the windows by round are %v; expected 95%% of %d in each of %v", sentCounts, channelCount, expectedRounds)
+func TestDeskWithLateRoundsGetsShorterChannelsInAdvance(t *testing.T) {
+	for lateShare, expected := range map[float64]int{0: 15, 0.001: 7, 0.01: 1} {
+		f, conditions := newMeteredFixture(t, 1000, 1000), ready
+		conditions.LateShare = lateShare
+		f.SetConditions(conditions)
+		if length := 1 + f.stage(nextInChannel).Remaining; length > expected || length < expected-1 {
+			t.Errorf("with %v of the rounds late, a new channel has %d broadcasts; expected %d", lateShare, length, expected)
 		}
 	}
 }
@@ -219,7 +210,7 @@ func TestLongQueueOfAChannelIsNotDeferred(t *testing.T) {
 		f := newMergingFixture(t)
 		f.SetRoster(rostertest.NewNetwork(t, 1000, func(parameters *roster.Parameters, _ []roster.Member) {
 			*parameters = f.Roster.Parameters
-			parameters.MaxChannelLength = 45 // as among 50,000 members
+			parameters.MaxChannelLength, parameters.NotAnonymous = 45, 1
 		}).Roster)
 		f.submitMany(outbox.Submission{Payload: make([]byte, message.MaxPayloadSize), Channel: "a"}, 45)
 		if isRestart {

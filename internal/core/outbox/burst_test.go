@@ -49,7 +49,7 @@ func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
 	}{
 		"no loss":           {outbox.Submission{}, 1, []int{1, 1, 1, 1, 1}},
 		"some loss":         {outbox.Submission{}, 2, []int{1, 1, 2, 2, 2}},
-		"raised burst size": {outbox.Submission{}, 7, []int{1, 1, 2, 3, 4, 5, 5}},
+		"raised burst size": {outbox.Submission{}, 9, []int{1, 1, 2, 3, 4, 5, 6, 7, 7}},
 		"channel":           {outbox.Submission{Channel: "a"}, 5, []int{1, 1, 2, 3}},
 		"unlimited channel": {outbox.Submission{Channel: "a", IsUnlimited: true}, 5, []int{1, 1, 2, 3}},
 	} {
@@ -67,7 +67,7 @@ func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
 }
 
 func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
-	for absentPercent, expected := range map[int][]int{10: {1, 1, 2, 3}, 30: {1, 1, 2, 2}, 35: {1, 1, 1, 1}} {
+	for absentPercent, expected := range map[int][]int{10: {1, 1, 2, 3, 4}, 30: {1, 1, 2, 3, 3}, 35: {1, 1, 2, 2}} {
 		f := newMergingFixture(t)
 		findings := availability.Findings{IssuedAt: f.getTime().Network}
 		for rank := range f.Roster.RelayCount() * absentPercent / 100 {

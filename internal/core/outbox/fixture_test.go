@@ -74,7 +74,7 @@ func newSizedFixture(t *testing.T, memberCount int) *fixture {
 	f := newFixture(t)
 	f.Roster = rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, _ []roster.Member) {
 		*parameters = f.Roster.Parameters
-		parameters.MaxChannelLength = 100
+		parameters.MaxChannelLength, parameters.NotAnonymous = 100, 1
 	}).Roster
 	return f
 }

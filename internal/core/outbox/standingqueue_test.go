@@ -41,7 +41,7 @@ func TestQueueInOneLaneCausesNoRefusalInTheOthers(t *testing.T) {
 		f := newFixture(t)
 		f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
 			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
-			members[f.Self].ExtraTreeRate = test.extraTreeRate
+			parameters.MaxChannelLength, parameters.NotAnonymous, members[f.Self].ExtraTreeRate = 45, 1, test.extraTreeRate
 		}).Roster)
 		conditions := ready
 		conditions.IsLoaded = true

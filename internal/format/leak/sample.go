@@ -17,8 +17,8 @@ const maxSampledBurstCount = 20
 
 // SampleNamedShares is the slow reference for Exposure. It samples each attempt's outcome and each retry in trialCount
 // channels, and returns the named share after 1 to tipCount tips. getOnlineShare takes the number of tips.
-func (attack *Attack) SampleNamedShares(tipCount, trialCount int, seed uint64, getOnlineShare func(tipCount int) float64) []Estimate {
-	random, eventScores, burstSizes := rand.New(rand.NewPCG(seed, 0)), attack.getEventScores(), attack.attacker.tree.BurstSizes
+func (attack *Attack) SampleNamedShares(tipCount, trialCount int, random *rand.Rand, getOnlineShare func(tipCount int) float64) []Estimate {
+	eventScores, burstSizes := attack.getEventScores(), attack.attacker.tree.BurstSizes
 	kernels := make([]*scores, len(attack.outcomes))
 	for view, seen := range attack.outcomes {
 		kernels[view] = new(scores)

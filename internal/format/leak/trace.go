@@ -80,7 +80,10 @@ func (walk *tracer) extend(path trace) {
 	}
 	hidden.layerCount, hidden.isHidden, hidden.isHeld = path.layerCount+1, true, false
 	walk.extend(hidden)
-	walk.extend(walk.addColluder(path, shares.mixed, path.isHeld))
+	if path.isHeld || walk.canOverflowAfter(path.layerCount+1) {
+		shares.mixed, shares.held = 0, shares.mixed+shares.held
+	}
+	walk.extend(walk.addColluder(path, shares.mixed, false))
 	walk.extend(walk.addColluder(path, shares.held, true))
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -39,7 +40,7 @@ func listStrongAttacks(tree leak.Tree, network leak.Network, tipCount int, onlin
 		}
 		slices.SortStableFunc(candidates, func(a, b *leak.Attack) int { return cmp.Compare(b.Bits.GetTotal(), a.Bits.GetTotal()) })
 		for _, attack := range candidates[:15] {
-			namedShares[attack] = attack.SampleNamedShares(tipCount, 12, 1, func(int) float64 { return onlineShare })[tipCount-1].Share
+			namedShares[attack] = attack.SampleNamedShares(tipCount, 12, rand.New(rand.NewPCG(1, 0)), func(int) float64 { return onlineShare })[tipCount-1].Share
 			attacks = append(attacks, attack)
 		}
 	}
@@ -69,7 +70,7 @@ func TestChannelsThatTheAccountPaysForKeepThePromise(t *testing.T) {
 			onlineShare, highest := min(math.Exp2(-test.uptimeBits*float64(length)), roster.ConversationShare), leak.Estimate{}
 			network := roster.NewLeakNetwork(test.memberCount, test.relayShare, test.eligibleShare)
 			for _, attack := range listStrongAttacks(parameters.NewLeakTree(test.memberCount), network, length, onlineShare) {
-				if named := attack.SampleNamedShares(length, 400, 2, func(int) float64 { return onlineShare })[length-1]; named.Share > highest.Share {
+				if named := attack.SampleNamedShares(length, 400, rand.New(rand.NewPCG(2, 0)), func(int) float64 { return onlineShare })[length-1]; named.Share > highest.Share {
 					highest = named
 				}
 			}

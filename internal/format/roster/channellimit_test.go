@@ -11,7 +11,7 @@ func TestTreeIsDeeperIfFewMembersRelayUnlessItIsOverridden(t *testing.T) {
 	for _, test := range []struct {
 		relayCount, expectedLayerCount int
 		mergeLayer, expectedLength     uint32
-	}{{1000, 12, 0, 15}, {900, 12, 0, 12}, {750, 14, 0, 7}, {750, 12, 11, 6}, {600, 14, 0, 3}} {
+	}{{1000, 12, 0, 15}, {900, 12, 0, 12}, {750, 14, 0, 7}, {750, 12, 11, 7}, {600, 14, 0, 4}} {
 		parameters, err := roster.NewParameters(1000, test.relayCount, func(parameters *roster.Parameters) error {
 			parameters.MergeLayer = cmp.Or(test.mergeLayer, parameters.MergeLayer)
 			return nil

@@ -3,6 +3,7 @@ package outboxfile
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -52,7 +53,18 @@ func decodeEarlierFile(options Options) (stored storedOutbox, err error) {
 	if err == nil && diskformat.ReadVersion(document) < 3 && isCopiedFile(options.Path) { // It has no nonces.
 		stored.snapshot.IsRestored = true
 	}
+	for index := range stored.snapshot.Channels {
+		chargeWindows(&stored.snapshot.Channels[index])
+	}
 	return stored, err
+}
+
+// chargeWindows corrects the account of an earlier release, which scored traces apart from drops. Among 50,000 members,
+// it charged each broadcast about 0.15 bits too little, and an unmetered broadcast costs 0.38 (journal/joint-attacker.md).
+func chargeWindows(channel *outbox.Channel) {
+	if meteredCount := int(channel.Last.Sequence) - int(channel.UnmeteredCount); meteredCount > 0 && !channel.IsUnlimited {
+		channel.UnmeteredCount = uint16(min(int(channel.UnmeteredCount)+meteredCount/2, math.MaxUint16))
+	}
 }
 
 // isCopiedFile reports whether the file at path was created after its last change, as by a copy that keeps that time.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/outbox"
+	"treecast/internal/format/message"
 	"treecast/internal/host/diskformat"
 	"treecast/internal/host/diskio"
 	"treecast/internal/testutil/disktest"
@@ -36,6 +38,16 @@ func TestFirstWriteMigratesEachVersionWhole(t *testing.T) {
 		requireNoError(t, file.Write(&stored))
 		requireEqual(t, "the version", diskformat.ReadVersion(files.Cached[testPath].Durable), rootFormat.Version)
 		requireStored(t, files, expected)
+	}
+}
+
+func TestChannelOfAnEarlierReleasePaysOnceForItsWindows(t *testing.T) {
+	snapshot := outbox.Snapshot{Channels: []outbox.Channel{{Name: "open", Last: message.Reference{Sequence: 24}, UnmeteredCount: 4, SpentBits: 3}}}
+	files := newDisk(t, appendParity(encodeSnapshot(testNetwork, &snapshot, noncePair{})))
+	for range 2 {
+		file, stored := openOutbox(t, files)
+		requireEqual(t, "UnmeteredCount", stored.Channels[0].UnmeteredCount, 14)
+		requireNoError(t, file.Write(&stored))
 	}
 }
 

@@ -34,8 +34,7 @@ func roundUpToStep(milliseconds float64) uint32 {
 // computeCellBits returns the wire size of one cell sent to a relay of layer,
 // including parity datagrams.
 func computeCellBits(parameters roster.Parameters, layer int) float64 {
-	prefixBytes := wire.Packet{Cell: &wire.Cell{}}.Size()
-	cellBytes := prefixBytes + onion.GetHeaderSize(parameters, layer) + wire.CellBodySize
+	cellBytes := wire.Packet{Cell: &wire.Cell{}}.Size() + onion.GetHeaderSize(parameters, layer)
 	layout := datagram.GetLayout(cellBytes, int(parameters.ParityFragments))
 	return float64(8 * layout.DatagramCount() * (layout.DatagramSize + udpOverheadBytes))
 }

@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"math/rand/v2"
 
 	"treecast/internal/format/leak"
 	"treecast/internal/format/roster"
@@ -136,7 +137,7 @@ func (request Request) evaluateExposure(design Design, candidate *Candidate) {
 		candidate.NamedRetried[index].Share = design.estimateRetriedShare(limit.Exposure, index+2)
 		candidate.MeetsLimits = candidate.MeetsLimits && candidate.NamedRetried[index].Share <= request.MaxLinkedNamedShare
 	}
-	candidate.NamedChannel = limit.SampleNamedShares(RankingChannelLength, request.TrialCount/trialDivisor, request.Seed,
+	candidate.NamedChannel = limit.SampleNamedShares(RankingChannelLength, request.TrialCount/trialDivisor, rand.New(rand.NewPCG(request.Seed, 0)),
 		func(int) float64 { return roster.ConversationShare })[RankingChannelLength-1]
 	bits := limit.Bits
 	candidate.Leak = Leak{DropBits: bits.Failures + bits.Links + bits.Deadlines, ThinningBits: bits.Chains, Bits: bits}

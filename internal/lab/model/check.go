@@ -55,15 +55,16 @@ func checkCover(parameters roster.Parameters, peerCount int) error {
 // ComputeMinSlots returns the least slot_ms and branch_slot_ms in which the slowest relay forwards
 // a batch of parameters. If a default is below its fitted value, others get the same allowance.
 func ComputeMinSlots(parameters roster.Parameters, peerCount int) (slotMs, branchSlotMs uint32) {
-	fit := func(parameters roster.Parameters) roster.Parameters {
-		return fitSlots(parameters, NewPromisedNetwork(peerCount).getCrowding()*float64(parameters.BatchSize), relayUplinkMbps)
-	}
+	return computeMinSlots(parameters, roster.NewDefaultParameters(peerCount), NewPromisedNetwork(peerCount).getCrowding(), relayUplinkMbps)
+}
+
+func computeMinSlots(parameters, defaults roster.Parameters, crowding, uplinkMbps float64) (slotMs, branchSlotMs uint32) {
 	getMinimum := func(fitted, fittedDefault, defaultValue uint32) uint32 {
 		return fitted - min(fitted, fittedDefault-min(fittedDefault, defaultValue))
 	}
-	defaults := roster.NewDefaultParameters(peerCount)
-	fitted, fittedDefaults := fit(parameters), fit(defaults)
-	return getMinimum(fitted.SlotMs, fittedDefaults.SlotMs, defaults.SlotMs),
+	fitted := fitSlots(parameters, crowding*float64(parameters.BatchSize), uplinkMbps)
+	fittedDefaults := fitSlots(defaults, NewPromisedNetwork(0).getCrowding()*float64(defaults.BatchSize), relayUplinkMbps)
+	return max(getMinimum(fitted.SlotMs, fittedDefaults.SlotMs, defaults.SlotMs), parameters.GuardMs+1),
 		getMinimum(fitted.BranchSlotMs, fittedDefaults.BranchSlotMs, defaults.BranchSlotMs)
 }
 

@@ -62,6 +62,7 @@ func SearchPlan(request Request) (Plan, error) {
 	if err := request.validate(); err != nil {
 		return Plan{}, err
 	}
+	request.defaults = roster.NewDefaultParameters(max(request.Network.PeerCount, roster.MinAnonymousMemberCount))
 	screenings := request.screenDesigns()
 	selections := slices.Concat(mapInParallel(families, func(family Family) []screening {
 		return request.findBest(screenings, family, max(evaluationsPerFamily, len(request.Fanouts)))

@@ -107,8 +107,8 @@ func TestSearchPlanRanksWithinLimits(t *testing.T) {
 
 func TestSearchPlanSaysWhenLinearPathsWin(t *testing.T) {
 	request := newTestRequest()
-	request.MaxCellMbps, request.MaxNamedShare, request.MaxLinkedNamedShare = 1, 0.5, 0.9
-	request.ChannelLength, request.MaxP99Seconds = 1, 30
+	request.MaxCellMbps, request.MaxLinkedNamedShare = 1, 1
+	request.ChannelLength, request.MaxP99Seconds, request.MaxNamedShare = 1, 30, 0.9
 	request.Fanouts = []shape.Fanout{{2, 2, 2}, {4, 1, 1, 1}}
 	plan := mustSearchPlan(t, request)
 	if plan.Recommended.Fanout.String() != "2,2,2" || !strings.Contains(plan.Reasons[1], "Linear paths do better: with 4,1,1,1") {

@@ -42,6 +42,9 @@ type Request struct {
 	// TrialCount divided by trialDivisor channels are sampled for each candidate.
 	TrialCount int    `json:"trials"`
 	Seed       uint64 `json:"seed"`
+
+	// defaults supply the parameters that are not searched.
+	defaults roster.Parameters
 }
 
 func (request Request) validate() error {

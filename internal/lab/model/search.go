@@ -83,8 +83,9 @@ func listMerges(parameters roster.Parameters) []roster.Parameters {
 	return slices.DeleteFunc(variants, func(variant roster.Parameters) bool { return variant.Validate() != nil })
 }
 
-// listDesigns returns the variants of base with fanout whose slots are fitted, but not yet their rounds.
-func (request Request) listDesigns(base roster.Parameters, fanout shape.Fanout) (designs []Design) {
+// listDesigns returns the variants of fanout whose slots are fitted, but not yet their rounds.
+func (request Request) listDesigns(fanout shape.Fanout) (designs []Design) {
+	base := request.defaults
 	base.Fanout = fanout
 	base.RetryDelayMs = max(100*uint32(math.Ceil(10*retryDelayFactor*request.Network.GossipSeconds)), base.RetryDelayMs)
 	for _, parameters := range listMerges(base) {
@@ -96,11 +97,17 @@ func (request Request) listDesigns(base roster.Parameters, fanout shape.Fanout) 
 		for _, batchSize := range request.BatchSizes {
 			for _, burstSize := range request.BurstSizes {
 				parameters.BatchSize, parameters.MaxBurstSize = uint32(batchSize), uint32(burstSize)
-				designs = append(designs, Design{request.Network, fitSlots(parameters, float64(batchSize), request.UplinkMbps)})
+				designs = append(designs, Design{request.Network, request.fitSlots(parameters)})
 			}
 		}
 	}
 	return designs
+}
+
+// fitSlots gives parameters the shortest slots for the request's uplink. It leaves the default batch as little margin as the defaults do.
+func (request Request) fitSlots(parameters roster.Parameters) roster.Parameters {
+	parameters.SlotMs, parameters.BranchSlotMs = computeMinSlots(parameters, request.defaults, request.Network.getCrowding(), request.UplinkMbps)
+	return parameters
 }
 
 // fitRounds gives design the shortest rounds, and the fewest skipped ones, within the limits on
@@ -133,12 +140,12 @@ type screening struct {
 
 // screenDesigns returns every design, starting with the longest conversations.
 func (request Request) screenDesigns() []screening {
-	fanouts, base := request.Fanouts, roster.NewDefaultParameters(max(request.Network.PeerCount, roster.MinAnonymousMemberCount))
+	fanouts := request.Fanouts
 	if len(fanouts) == 0 {
 		fanouts = listFanouts()
 	}
 	screenings := slices.Concat(mapInParallel(fanouts, func(fanout shape.Fanout) (screenings []screening) {
-		for _, design := range request.listDesigns(base, fanout) {
+		for _, design := range request.listDesigns(fanout) {
 			design = request.fitRounds(design)
 			screenings = append(screenings, screening{design, design.findLimit(request.MaxLinkedNamedShare).TipCount})
 		}
