@@ -84,6 +84,8 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Cost and latency against earlier versions](cost-by-version.md)
 - [Earlier measurements of a node's cost](earlier-costs.md)
 - [Surviving a flash crowd without slowing a normal day](overload-control.md)
+- [One admission rate, from what the relays' uplinks carry](admission-rate.md)
+- [Strict priorities on each uplink, and requests that follow spare upload](uplink-scheduler.md)
 - [50,000 nodes on real machines](real-machine-scale.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The first release on real machines](first-release-on-real-machines.md)

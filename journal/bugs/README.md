@@ -74,7 +74,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Four excuses of the checker hid violations](checker-excuses-hide-violations.md)
 - [The checker gave a returning desk the whole drain](checker-excuses-late-catch-up.md)
 - [The checker excused the fork that a wrong quorum allows](checker-excuses-wrong-quorum.md)
-- [Partly open: thirty messages a second made all nodes refuse tips](chosen-ids-fake-overload.md)
+- [Thirty messages a second made all nodes refuse tips](chosen-ids-fake-overload.md)
 - [A clean stop could store a tip as cancellable after it had left](clean-stop-stores-outdated-outbox.md)
 - [The Go client could not use a proxy that closes each connection](client-refuses-closing-proxy.md)
 - [The fault tests' clock patch could crash a process](clock-patch-crashes-test-process.md)
@@ -645,7 +645,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [After growth to 1,000 members, a restored desk reused a sequence](sequence-reused-after-growth.md)
 - [Erasing disks one at a time gave false gaps](sequential-disk-loss-causes-gap.md)
 - [`set` did not check cover traffic below 1,000 members](set-ignores-small-network.md)
-- [Partly open: a lasting fourfold overload left tips pending for minutes](shed-retries-look-like-spare-capacity.md)
+- [A lasting fourfold overload left tips pending for minutes](shed-retries-look-like-spare-capacity.md)
 - [A short clock step dated tips in the future](short-clock-step-misdates-tips.md)
 - [With a very short activation delay, a revocation took longer than two delays](short-delay-exceeds-revocation-deadline.md)
 - [A tip that was pending during a short outage left just after its desk returned](short-outage-names-sender.md)

@@ -1,4 +1,4 @@
-# Partly open: a lasting fourfold overload left tips pending for minutes
+# A lasting fourfold overload left tips pending for minutes
 
 **Cause.** Leaves released the messages whose priority was within a share, which assumes uniform priorities. But a priority lasts 16 rounds, so the batches filled with retries that were shed again, and the rate fell to a fifth of the capacity.
 The meter took that for room and admitted more. It slowed retries only if leaves released under about a third, and it then discarded even that [signature](chosen-ids-fake-overload.md), because the load was too low to confirm it.
@@ -22,7 +22,7 @@ The runs are simulated, with `fanout = [3]` and 20% dropping. The large ones hav
 The second and third rows were rejected on paper: the leaves of one burst would disagree more often, which enlarges a flash crowd's first wave.
 `overload.toml` with 1,000 peers and a capacity of 20/s had a p99 of 57 s before and 55 s after. It was not run with 50,000.
 
-**What remains.** A member that has faked a signature still makes the nodes ignore real ones until the load has confirmed them. The fifth row is about that case.
+**What remained.** A member that has faked a signature still makes the nodes ignore real ones until the load has confirmed them. The fifth row is about that case.
 So does a real flash crowd whose load has fallen below the capacity within 10 s of its last signature. Two crowds 130 s apart among 1,500 simulated peers lost nothing, but the median latency was 31 s, against 21 s before that check.
 
 No rule on the arriving tips can end both this and [the faked refusals](chosen-ids-fake-overload.md). A member can release exactly the tips that the leaves of a real crowd would release, so a node reacts to both at the same moment.
@@ -30,4 +30,5 @@ A shorter test of the load makes each faked refusal cheaper by as much. Only the
 
 Test: `TestRepeatedFourfoldOverloadIsRefusedInsteadOfQueued`.
 
-Expected failure: `TestFakedSheddingDoesNotDelayTheReactionToAnOverload`. After a minute of faked signatures, the meter reacts to real ones in 43 s instead of 1 s.
+**Final fix.** [Admission](../admission-rate.md) no longer reads IDs. Leaves release more than the capacity, so a crowd shows in the rate itself.
+Test: `TestChosenIDsNeitherCauseRefusalsNorDelayTheReactionToAnOverload`.

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math"
 	"strconv"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"treecast/internal/core/admission"
 	"treecast/internal/core/counter"
 	"treecast/internal/core/inbox"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -17,35 +19,82 @@ import (
 	"treecast/internal/testutil/rostertest"
 )
 
-func TestStalledDirectoriesNeitherHideLoadNorAddToIt(t *testing.T) {
-	const rate, hour = 20, message.Hour(500_000)
+const (
+	chainCapacity = 20
+	hour          = message.Hour(500_000)
+)
+
+// follower is a meter that reads a real inbox, once a second.
+type follower struct {
+	*admission.Meter
+	t                   *testing.T
+	inbox               *inbox.Inbox
+	signer              *chaintest.Signer
+	unlisted            []*message.Message
+	second, signedCount int
+	// isChainStopped keeps the tips in the pool. With areIDsChosen, they look like those that shedding leaves release.
+	isChainStopped, areIDsChosen bool
+	gossipLag                    time.Duration
+}
+
+func newFollower(t *testing.T) *follower {
 	network := rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.TreesPerRound, parameters.MaxBroadcastRate = 250, rate
+		parameters.TreesPerRound, parameters.MaxBroadcastRate = 250, chainCapacity
 	})
-	received := inbox.New(inbox.Config{Roster: network.Roster, Log: memorylog.New(1), Counters: &counter.Set{}})
-	signer, meter := chaintest.NewSigner(network.Roster.NetworkID(), network.Operator), admission.NewMeter(network.Roster, 3*time.Second, 20)
-	received.HandleEpoch(clock.Instant{}, signer.StartEpoch(0))
-	var unlisted []*message.Message
+	f := &follower{
+		Meter: admission.NewMeter(network.Roster, 3*time.Second, uplink.NewBudget(20)), t: t,
+		inbox:  inbox.New(inbox.Config{Roster: network.Roster, Log: memorylog.New(1), Counters: &counter.Set{}}),
+		signer: chaintest.NewSigner(network.Roster.NetworkID(), network.Operator),
+	}
+	f.inbox.HandleEpoch(clock.Instant{}, f.signer.StartEpoch(0))
+	return f
+}
+
+func (f *follower) runSecond(tipCount int) {
+	f.second++
+	at := hour.Start().Add(time.Duration(f.second) * time.Second)
+	now := clock.Instant{Local: clock.Local(at), Network: at}
+	for ; tipCount > 0; f.signedCount++ {
+		signed := messagetest.NewChannel(f.inbox.Roster.NetworkID(), strconv.Itoa(f.signedCount)).Sign(hour, "tip")
+		if !f.areIDsChosen || uint16(signed.Fingerprint().High) < 1<<13 {
+			f.inbox.Add(now, signed)
+			f.unlisted, tipCount = append(f.unlisted, signed), tipCount-1
+		}
+	}
+	if !f.isChainStopped {
+		f.signer.Replicate()
+		if err := f.inbox.HandleCheckpoint(now, f.signer.List(at, f.unlisted...)); err != nil {
+			f.t.Fatal(err)
+		}
+		f.unlisted = nil
+	}
+	f.FollowChain(now, f.inbox, f.gossipLag, 1, true)
+}
+
+func TestStalledDirectoriesNeitherHideLoadNorAddToIt(t *testing.T) {
+	f := newFollower(t)
 	for second := range 60 {
-		at := hour.Start().Add(time.Duration(second) * time.Second)
-		now := clock.Instant{Local: clock.Local(at), Network: at}
-		for index := range rate {
-			unlisted = append(unlisted, messagetest.NewChannel(network.Roster.NetworkID(), strconv.Itoa(second*rate+index)).Sign(hour, "tip"))
-			received.Add(now, unlisted[len(unlisted)-1])
+		if f.isChainStopped = second >= 10 && second < 40; second >= 45 {
+			f.gossipLag = 5 * time.Second // The neighbors delay only this node.
 		}
-		var gossipLag time.Duration
-		if second < 10 || second >= 40 {
-			signer.Replicate()
-			if err := received.HandleCheckpoint(now, signer.List(at, unlisted...)); err != nil {
-				t.Fatal(err)
-			}
-			unlisted = nil
+		if f.runSecond(chainCapacity); second >= 15 && (math.Abs(f.GetRate()-chainCapacity) > 0.1 || f.GetProbability() != 1) {
+			t.Fatalf("second %d: the rate is %v and the probability %v; expected %d and 1", second, f.GetRate(), f.GetProbability(), chainCapacity)
 		}
-		if second >= 45 {
-			gossipLag = 5 * time.Second // The neighbors delay only this node.
+	}
+}
+
+func TestChosenIDsNeitherCauseRefusalsNorDelayTheReactionToAnOverload(t *testing.T) {
+	f := newFollower(t)
+	f.areIDsChosen = true
+	for second := range 60 {
+		if f.runSecond(chainCapacity * 3 / 4); f.GetProbability() != 1 || f.GetRetrySpread() != 1 {
+			t.Fatalf("second %d: the probability is %v and the spread of retries %v; expected 1", second, f.GetProbability(), f.GetRetrySpread())
 		}
-		if meter.FollowChain(now, received, gossipLag, true); second >= 5 && (meter.GetRate() != rate || meter.GetProbability() != 1) {
-			t.Fatalf("second %d: the rate is %v and the probability %v; expected %d and 1", second, meter.GetRate(), meter.GetProbability(), rate)
-		}
+	}
+	for range 3 {
+		f.runSecond(3 * chainCapacity)
+	}
+	if f.GetProbability() > 0.5 {
+		t.Errorf("the probability is %v after 3 s of an overload; expected at most 0.5", f.GetProbability())
 	}
 }

@@ -62,6 +62,18 @@ func (meter *FloodMeter) CountArrivals(pooledEnd chain.Position, mode chain.Toke
 	return int(min(count, maxCreditCount))
 }
 
+// WeighArrivals converts a number of messages into the unit of max_broadcast_rate, by the mean size of one checkpoint's listings.
+func WeighArrivals(count int, listings []chain.Listing, maxDiscountPercent int) int {
+	totalPercent, fullPercent := int64(0), 100*int64(len(listings))
+	for index := range listings {
+		totalPercent += int64(GetWeightPercent(listings[index].GetMaxPayloadSize(), maxDiscountPercent))
+	}
+	if totalPercent == fullPercent {
+		return count
+	}
+	return int((int64(count)*totalPercent + fullPercent - 1) / fullPercent)
+}
+
 // CreditStall precedes Update, and takes the lags of the replicated time in its checkpoint and the previous one. Directories
 // in a minority keep signing, and see the messages of the whole partition only at its end.
 func (meter *FloodMeter) CreditStall(now clock.Network, lag, previousLag time.Duration, arrivalCount, thresholdRate int) {

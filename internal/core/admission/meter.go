@@ -1,364 +1,258 @@
-// Package admission keeps the whole network near its capacity.
+// Package admission keeps the whole network within what gossip carries (journal/admission-rate.md).
 //
-// Every node sees every broadcast, so all derive about the same probability with
-// which to admit a submission and to start a burst. That feedback lags by the time
-// of a tree plus gossip. Until it acts, leaves shed the excess: their batch is a
-// uniform sample of the round's trees, so they see a flash crowd without any lag.
+// Each relay estimates the bytes of tips per second that its uplink can spread (capacity.go). Every node takes the median of the
+// relays that it probes (survey.go), so liars can move that only within the honest values. Every node also sees every tip (chain.go),
+// and so derives the share of submissions that fits. That feedback lags by the time of a tree plus gossip. Until it acts, leaves shed
+// the excess (shedding.go). No input depends on a node's own anonymous tips, or on the IDs that senders choose.
 package admission
 
 import (
-	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 )
 
 const (
-	updateInterval = time.Second
-	// rateSampleCount is the updates over which the broadcast rate is averaged. Releases
-	// come once per round, so it spans about a whole number of default rounds.
-	rateSampleCount = 4
-	// spreadDuration is the most that the wait for a round, the rest of a burst and
-	// gossip add to a tree's duration.
-	spreadDuration = 3 * time.Second
-	observedCount  = int(spreadDuration/updateInterval) + rateSampleCount
-	// The probability rises by at most growthPerUpdate, and by at most growthPerLag
-	// before its effect can be seen.
-	growthPerUpdate = 2
-	growthPerLag    = 5
-	// The probability rises to targetLoad times the capacity, and falls to toleratedLoad
-	// times. Releases come once per round, so at 1 a short interval would often be well under it.
-	targetLoad    = 1.1
-	toleratedLoad = 1.2
-	// A node that is congestionLag behind its neighbors sees saturated uplinks. The
-	// usual lag is under 1 s. A lag beyond maxQueueLag counts as that much.
-	congestionLag = 2 * time.Second
-	maxQueueLag   = 20 * time.Second
-	// queueDelayPerLag converts the lag, which covers the last hops, into the time that
-	// a broadcast has queued on all hops. The simulator shows 1.25 to 1.35, and a value
-	// that is too high lets the uplinks idle.
-	queueDelayPerLag = 1.15
-	// The uplinks have then been saturated for at least onsetSampleCount updates.
-	onsetSampleCount = 2
-	// demandMemoryCount is the time constant, in updates, of the demand during a backlog.
-	demandMemoryCount = 25
-	// drainLoad is the share of what saturated uplinks carry that is admitted meanwhile.
-	drainLoad = 0.75
-	// If busyTreeShare of the admitted trees carry a broadcast, the senders' queues hide the demand. Saturated uplinks then
-	// get hiddenDemandLoad times their capacity from full trees, which leaves room for the nodes that do not lag.
-	busyTreeShare    = 0.25
-	hiddenDemandLoad = 0.5
+	updateInterval = 250 * time.Millisecond
+	// rateHorizon is the time constant of the measured rates. It must exceed the error of the assumed feedback lag.
+	rateHorizon = 2500 * time.Millisecond
+	// spreadDuration is the mean time from a release to the other nodes.
+	spreadDuration = time.Second
+	// sizeSampleCount is the time constant, in tips, of their mean size.
+	sizeSampleCount = 64
+
+	// The capacity is usableShare of the rate that fills the uplinks, and history gets the rest. An overload is admitted up to targetLoad of it.
+	usableShare = 0.8
+	targetLoad  = 0.95
+	// Once the arrivals stay above saturatedShare of what uplinks and leaves let pass, they hide the demand. The probability
+	// then halves in each backoffHalfLife. Their rate has the time constant onsetHorizon, and must stay there for over a round.
+	saturatedShare  = 0.88
+	onsetHorizon    = 750 * time.Millisecond
+	onsetRoundCount = 1.5
+	backoffHalfLife = 500 * time.Millisecond
+	// After a saturation the estimate of the demand is kept for the feedback lag and lagMargin, in which few tips arrive.
+	// Shed tips and full queues at the senders make it too low, so the probability resumes with at most holdFactor of its earlier value.
+	holdFactor = 0.5
+	lagMargin  = 2 * time.Second
+	// The probability can at most double in each minDoublingDuration.
+	minDoublingDuration = time.Second
 	// maxSubmissionsPerTree is the highest demand that the probability follows.
 	maxSubmissionsPerTree = 16
-	// priorityRoundCount is how long a message keeps its priority at the leaves, so
-	// that the attempts of one burst mostly share their fate.
-	priorityRoundCount = 16
-	// priorityCount is the 16-bit words of a fingerprint, which serve as its priority in turn.
-	priorityCount = 8
-	// Leaves have halved the load if signaturePercent of at least signatureCount broadcasts
-	// are in the better half of one priority. Chance does that with probability 4e-6. Each
-	// further halving, up to maxSheddingLevel, needs half as many, as far as a second
-	// of the capacity is fewer.
-	signaturePercent = 80
-	signatureCount   = 64
-	maxSheddingLevel = 4
-	// flashCrowdRateFactor is about how far the demand exceeds the rate when a signature appears.
-	flashCrowdRateFactor = 3
+
+	// Shed tips would all be retried in one round. So after a saturation, a retry waits for a mean of up to maxRetrySpread rounds,
+	// which halves in each retrySpreadHalfLife once all submissions are admitted.
+	maxRetrySpread      = 16
+	retrySpreadHalfLife = 5 * time.Second
+
+	// Leaves release at most maxMeteredStride rounds of their limit at once, however many rounds had no trees.
+	maxMeteredStride = 3
+
+	// A node has a backlog if it is backlogLag behind its neighbors. The usual lag is under 1 s.
+	backlogLag = 2500 * time.Millisecond
+	// A delay at under minLoad of the capacity has another cause than the load.
+	minLoad = 1.0 / 16
 )
 
-// Meter derives the admission probability from the observed broadcast rate.
+// Meter derives the admission probability from the capacity and the arriving tips.
 type Meter struct {
-	capacity       float64
-	treesPerSecond float64
-	// leafCoverShare is the share of cover trees that reach the leaves.
-	leafCoverShare float64
-	// probabilities has one value per update, newest last. The last pathCount have not
-	// arrived yet if nothing queues. The last lagCount are within the feedback lag, and
-	// the oldest observedCount of those can have caused the observed rate. What the
-	// retryCount before them admitted can still be in it as retries.
-	probabilities                   []float64
-	pathCount, lagCount, retryCount int
-	// submissionFactor is how much likelier a submission is admitted than a broadcast
-	// from before a flash crowd is retried. Demand may have ended with the crowd or
-	// may last, and the network must be kept busy but not flooded in either case.
-	submissionFactor float64
-	samples          []sample
-	postponedUntil   clock.Local
-	broadcastCount   uint64
-	rate             float64
-	// frozenCount is the updates for which the probability does not rise, because the
-	// rate does not show its effect yet.
-	frozenCount   int
-	backlog       backlog
-	signature     signature
-	sheddingCheck sheddingCheck
-	cursor        chainCursor
-	uplink        uplinkLoad
-	throughput    throughput
+	members *roster.Roster
+	// stride is the number of rounds between two that have trees.
+	stride int
+	cursor chainCursor
+	survey survey
+	relay  capacityMeter
+	flood  floodReporter
+
+	updatedAt clock.Local
+	// lag is how far the node was then behind its neighbors.
+	lag time.Duration
+	// newCount tips have arrived since updatedAt. rate is in tips per second, and the other two are means over the latest tips.
+	newCount, rate, meanSize, meanWeight float64
+	// Of the entryCount tips that the node has downloaded since then, floodCount lack a required token. honestShare is the rest.
+	entryCount, floodCount, honestShare float64
+	// capacity and ceiling are in tips per second. No more than ceiling pass the uplinks and the leaves.
+	capacity, ceiling float64
+	// excessCount is the level of a leaky bucket that drains at the capacity.
+	excessCount float64
+	// onsetRate has been above saturatedShare of the ceiling for fullDuration.
+	onsetRate    float64
+	fullDuration time.Duration
+
+	probability float64
+	// admitted has the network's probability at each update whose tips have yet to arrive, oldest first.
+	admitted []float64
+	demand   demandEstimate
+	// holdDuration is what remains of the time after a saturation in which the probability stays, at holdLimit at most.
+	holdDuration time.Duration
+	holdLimit    float64
+	retrySpread  float64
 }
 
-// signature counts recent broadcasts, and how many were in the best half, quarter
-// and so on of each priority.
-type signature struct {
-	count, updateCount int
-	// previousCount is count at the last update, and peakCount its largest increase between two.
-	previousCount, peakCount int
-	favoredCounts            [maxSheddingLevel][priorityCount]int
-}
+// demandEstimate divides the arrivals by the integral of the probability with which they were admitted. The
+// result does not depend on that probability, so no correction is repeated while its effect is still in the trees.
+type demandEstimate struct{ arrivedCount, admittedSeconds float64 }
 
-// backlog measures demand while the uplinks are saturated. The rate then shows only
-// what they carry, but the node's lag shows when the arriving broadcasts were admitted.
-type backlog struct {
-	// remainingCount is the updates until the measurement ends, or 0 without a backlog.
-	remainingCount int
-	// admittedSeconds is the integral of the probability since the admission of the first
-	// of arrivedCount broadcasts. Both forget their oldest part gradually.
-	admittedSeconds, arrivedCount float64
-	// laterSeconds is its part from after the congestion began.
-	laterSeconds float64
-	// limit is the probability before the backlog, or a lower one for a hidden demand.
-	limit float64
-}
-
-type sample struct {
-	takenAt        clock.Local
-	broadcastCount uint64
-	lag            time.Duration
+func (demand *demandEstimate) addSample(decay, arrivedCount, admittedSeconds float64) {
+	demand.arrivedCount, demand.admittedSeconds = decay*demand.arrivedCount+arrivedCount, decay*demand.admittedSeconds+admittedSeconds
 }
 
 // NewMeter returns a Meter that admits everything.
-func NewMeter(members *roster.Roster, treeDuration time.Duration, uploadMbitPerSecond float64) *Meter {
-	parameters := members.Parameters
-	lagCount := int(treeDuration/updateInterval) + observedCount
-	retryCount := int((treeDuration + roster.ToDuration(parameters.RetryDelayMs)) / updateInterval)
-	return &Meter{
-		pathCount: int((treeDuration + spreadDuration/2 + updateInterval/2) / updateInterval), lagCount: lagCount, retryCount: retryCount, submissionFactor: 1,
-		leafCoverShare: parameters.GetCoverShare(parameters.Fanout.LayerCount(), members.GetThinningMemberCount()),
-		uplink:         newUplinkLoad(uploadMbitPerSecond),
-		capacity:       float64(parameters.MaxBroadcastRate),
-		treesPerSecond: float64(members.CountTreesPerRound()) / roster.ToDuration(parameters.RoundMs).Seconds(),
-		probabilities:  slices.Repeat([]float64{1}, max(retryCount, int(math.Ceil(queueDelayPerLag*maxQueueLag.Seconds())))+lagCount),
+func NewMeter(members *roster.Roster, treeDuration time.Duration, budget *uplink.Budget) *Meter {
+	meter := &Meter{
+		stride: 1, relay: capacityMeter{uplink: budget}, meanSize: message.MaxEncodedSize, meanWeight: 1, honestShare: 1,
+		probability: 1, retrySpread: 1, demand: demandEstimate{admittedSeconds: rateHorizon.Seconds()},
 	}
+	meter.SetRoster(members, treeDuration)
+	return meter
 }
 
 // SetRoster changes the capacity and the feedback lag, and keeps the measurements.
 func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration) {
-	next := NewMeter(members, treeDuration, 0)
-	meter.capacity, meter.treesPerSecond = next.capacity, next.treesPerSecond
-	meter.leafCoverShare = next.leafCoverShare
-	meter.pathCount, meter.lagCount, meter.retryCount = next.pathCount, next.lagCount, next.retryCount
-	meter.probabilities = slices.Repeat([]float64{meter.GetProbability()}, len(next.probabilities))
+	lag := roster.ToDuration(members.Parameters.RoundMs)/2 + treeDuration + spreadDuration - surveyDelay
+	meter.members, meter.admitted = members, slices.Repeat([]float64{meter.probability}, max(int(lag/updateInterval), 1))
+	meter.updateCapacity()
 }
 
-// GetProbability returns the admission probability, which also slows waiting bursts.
-func (meter *Meter) GetProbability() float64 { return meter.probabilities[len(meter.probabilities)-1] }
+// GetProbability returns the share of submissions to admit. A later fall of it also slows their bursts.
+func (meter *Meter) GetProbability() float64 { return meter.probability }
 
-// GetFloor returns the probability that stays within capacity even if every node has a broadcast waiting.
-func (meter *Meter) GetFloor() float64 { return min(meter.getUsableCapacity()/meter.treesPerSecond, 1) }
+// GetRetrySpread returns the mean number of rounds for which a retry waits, counting its own.
+func (meter *Meter) GetRetrySpread() float64 { return meter.retrySpread }
 
-func (meter *Meter) getUsableCapacity() float64 { return meter.throughput.getCapacity(meter.capacity) }
+// GetFloor returns the probability that stays within the capacity even if every node has a tip waiting.
+func (meter *Meter) GetFloor() float64 { return min(meter.capacity/meter.getTreeRate(), 1) }
 
-// GetSubmissionProbability returns the share of submissions to admit.
-func (meter *Meter) GetSubmissionProbability() float64 {
-	return min(meter.submissionFactor*meter.GetProbability(), 1)
-}
-
-// GetRate returns the network's recent broadcasts per second.
+// GetRate returns the network's recent tips per second.
 func (meter *Meter) GetRate() float64 { return meter.rate }
 
+// GetWeightedRate returns GetRate in the unit of max_broadcast_rate.
+func (meter *Meter) GetWeightedRate() float64 { return meter.rate * meter.meanWeight }
+
 // IsLoaded reports whether the network's rate is high enough to be the cause of a delay.
-func (meter *Meter) IsLoaded() bool { return meter.rate >= minCapacityShare*meter.capacity }
+func (meter *Meter) IsLoaded() bool { return meter.rate >= minLoad*meter.capacity }
 
-func (meter *Meter) hasBacklog() bool { return meter.backlog.remainingCount > 0 }
-
-// getPriority returns one of a message's priorityCount ranks at the leaves. A lower one is better.
-func getPriority(fingerprint message.Fingerprint, index int) uint16 {
-	return uint16([...]uint64{fingerprint.High, fingerprint.Low}[index/4] >> (index % 4 * 16))
+// GetLoadReport returns what this node tells those that probe it.
+func (meter *Meter) GetLoadReport() wire.LoadReport {
+	return wire.NewLoadReport(meter.relay.byteRate, meter.probability, meter.lag > backlogLag)
 }
 
-func (s *signature) recordFingerprint(fingerprint message.Fingerprint) {
-	s.count++
-	for index := range priorityCount {
-		for level := range min(bits.LeadingZeros16(getPriority(fingerprint, index)), maxSheddingLevel) {
-			s.favoredCounts[level][index]++
-		}
+// RecordLoadReport takes the reply of a uniformly sampled relay.
+func (meter *Meter) RecordLoadReport(report wire.LoadReport) { meter.survey.addReport(report) }
+
+func (meter *Meter) getTreeRate() float64 {
+	interval := time.Duration(min(meter.stride, maxMeteredStride)) * roster.ToDuration(meter.members.Parameters.RoundMs)
+	return float64(meter.members.CountTreesPerRound()) / interval.Seconds()
+}
+
+func (meter *Meter) recordSize(payloadSize int) {
+	meter.meanSize += (float64(payloadSize+message.MaxEncodedSize-message.MaxPayloadSize) - meter.meanSize) / sizeSampleCount
+	meter.meanWeight += (float64(GetWeightPercent(payloadSize, meter.members.Parameters.GetSmallTipDiscountPercent()))/100 - meter.meanWeight) / sizeSampleCount
+}
+
+// GetWeightPercent returns how much a tip counts toward max_broadcast_rate.
+func GetWeightPercent(payloadSize, maxDiscountPercent int) int {
+	return max(100*payloadSize/message.MaxPayloadSize, 100-maxDiscountPercent)
+}
+
+func (meter *Meter) updateCapacity() {
+	maxRate, gossipRate := float64(meter.members.Parameters.MaxBroadcastRate)/meter.meanWeight, meter.survey.getByteRate()/meter.meanSize
+	meter.capacity = min(maxRate, usableShare*gossipRate)
+	// While the probability follows a known demand, chance alone can fill the uplinks for some seconds.
+	if meter.ceiling = releaseFactor * meter.capacity; meter.probability == 1 || meter.holdDuration > 0 {
+		meter.ceiling = min(meter.ceiling, gossipRate)
 	}
 }
 
-// update derives the probability anew. Call it at least once a second. lag is how far
-// the node is behind its neighbors.
+// update derives the probability anew. lag is how far the node is behind its neighbors.
 func (meter *Meter) update(now clock.Local, lag time.Duration) {
-	if !meter.isSampleDue(now) {
+	elapsed := now.Sub(meter.updatedAt)
+	if elapsed < updateInterval*3/4 {
 		return
 	}
-	// Shedding keeps the rate moderate, so only its selection shows it to every node.
-	hasSignature := meter.signature.detectShedding(int(meter.capacity))
-	isCredible := meter.sheddingCheck.verifyLoad(now, hasSignature, meter.rate/meter.capacity)
-	isShedding := hasSignature && (isCredible || meter.hasBacklog())
-	broadcastCount := meter.broadcastCount
-	lag = min(lag, maxQueueLag)
-	meter.samples = append(meter.samples, sample{now, broadcastCount, lag})
-	if len(meter.samples) <= rateSampleCount {
-		return
-	}
-	first := meter.samples[0]
-	meter.rate = float64(broadcastCount-first.broadcastCount) / now.Sub(first.takenAt).Seconds()
-	meter.samples = slices.Delete(meter.samples, 0, 1)
+	elapsed = min(elapsed, rateHorizon)
+	count, seconds, decay := meter.newCount, elapsed.Seconds(), math.Exp(-elapsed.Seconds()/rateHorizon.Seconds())
+	meter.updatedAt, meter.lag, meter.newCount, meter.rate = now, lag, 0, decay*meter.rate+(1-decay)*count/seconds
+	meter.relay.update(elapsed, count*meter.meanSize, lag > limitLag && meter.IsLoaded())
+	meter.updateCapacity()
 
-	meter.throughput.update(meter.rate, meter.capacity, lag > congestionLag)
-	isCongested := meter.throughput.isSaturated || lag > congestionLag && meter.rate >= meter.capacity/2
-	floor := meter.GetFloor()
-	var probability float64
+	meter.flood.update(meter, count, elapsed, lag)
+	count *= meter.updateHonestShare()
+	hasExcess, isSaturated := meter.measureExcess(count, elapsed)
+	admittedSeconds := meter.advanceAdmitted(elapsed)
 	switch {
-	case isShedding:
-		meter.handleFlashCrowd(floor)
-		probability = meter.GetProbability()
-	case isCongested || meter.hasBacklog():
-		probability = meter.followBacklog(lag, isCongested)
-		probability = max(probability, min(floor/meter.submissionFactor, meter.GetProbability(), meter.backlog.limit))
+	case isSaturated:
+		if meter.holdDuration <= 0 {
+			meter.holdLimit = holdFactor * meter.admitted[0]
+		}
+		// The backlog delays the arrivals, so the estimate forgets nothing. Once that has drained, it has counted all of them.
+		meter.demand.addSample(1, count, admittedSeconds)
+		meter.probability *= math.Exp2(-seconds / backoffHalfLife.Seconds())
+		meter.holdDuration, meter.retrySpread = meter.getFeedbackLag()+lagMargin, min(1/meter.GetFloor(), maxRetrySpread)
+	case meter.holdDuration > 0:
+		meter.holdDuration, meter.probability = meter.holdDuration-elapsed, min(meter.getFittingProbability(), meter.holdLimit)
+		meter.demand = demandEstimate{targetLoad * meter.capacity * rateHorizon.Seconds(), meter.probability * rateHorizon.Seconds()}
+	case meter.probability < 1 || hasExcess:
+		meter.demand.addSample(decay, count, admittedSeconds)
+		meter.probability = min(meter.getFittingProbability(), meter.probability*math.Exp2(seconds/minDoublingDuration.Seconds()))
 	default:
-		probability = meter.followRate(meter.rate)
+		meter.demand.addSample(decay, count, admittedSeconds)
+		meter.retrySpread = max(meter.retrySpread*math.Exp2(-seconds/retrySpreadHalfLife.Seconds()), 1)
 	}
-	if meter.frozenCount > 0 {
-		meter.frozenCount--
-		probability = min(probability, meter.GetProbability())
-	}
-	meter.probabilities = append(slices.Delete(meter.probabilities, 0, 1), max(probability, floor/maxSubmissionsPerTree/meter.submissionFactor))
-	meter.submissionFactor = min(meter.submissionFactor, 1/meter.GetProbability())
+	meter.probability = max(meter.probability, meter.getLeastProbability())
 }
 
-// isSampleDue postpones the first sample after a pause of this node, so that one interval has both the pause and its backlog.
-func (meter *Meter) isSampleDue(now clock.Local) bool {
-	if len(meter.samples) == 0 {
-		return true
+// updateHonestShare takes a flood out of the demand, once tokens tell it apart. Refusing honest tips would not end it.
+func (meter *Meter) updateHonestShare() float64 {
+	if meter.entryCount > 0 {
+		share := 1 - meter.floodCount/meter.entryCount
+		if meter.holdDuration > 0 && share < meter.honestShare {
+			meter.demand.arrivedCount *= share / meter.honestShare
+		}
+		meter.entryCount, meter.floodCount, meter.honestShare = 0, 0, share
 	}
-	takenAt := meter.samples[len(meter.samples)-1].takenAt
-	if now.Sub(takenAt) > updateInterval+congestionLag && meter.postponedUntil <= takenAt {
-		meter.postponedUntil = now.Add(spreadDuration)
-	}
-	return now.Sub(takenAt) >= updateInterval && now >= meter.postponedUntil
+	return meter.honestShare
 }
 
-// getLagged returns the probabilities within the feedback lag.
-func (meter *Meter) getLagged() []float64 {
-	return meter.probabilities[len(meter.probabilities)-meter.lagCount:]
+func (meter *Meter) getFeedbackLag() time.Duration {
+	return time.Duration(len(meter.admitted))*updateInterval + surveyDelay
 }
 
-// sumAdmitted returns the integral of the probability since the admission of the
-// broadcasts that arrived with lag, updateCount updates ago.
-func (meter *Meter) sumAdmitted(lag time.Duration, updateCount int) (seconds float64) {
-	remaining := float64(meter.pathCount+updateCount) + queueDelayPerLag*lag.Seconds()/updateInterval.Seconds()
-	for _, probability := range slices.Backward(meter.probabilities) {
-		seconds += min(max(remaining, 0), 1) * probability * updateInterval.Seconds()
-		remaining--
+func (meter *Meter) getLeastProbability() float64 { return meter.GetFloor() / maxSubmissionsPerTree }
+
+// getFittingProbability returns the probability that turns the demand into the target load.
+func (meter *Meter) getFittingProbability() float64 {
+	return min(max(targetLoad*meter.capacity*meter.demand.admittedSeconds/meter.demand.arrivedCount, meter.getLeastProbability()), 1)
+}
+
+// measureExcess reports whether the arrivals exceed the capacity, and whether they hide the demand. A backlog at
+// most relays shows that too, in case the ceiling is overestimated.
+func (meter *Meter) measureExcess(count float64, elapsed time.Duration) (hasExcess, isSaturated bool) {
+	// All tips of a round arrive together, so one round of the capacity is no excess. Nor are those of the rounds without trees.
+	roundSeconds := roster.ToDuration(meter.members.Parameters.RoundMs).Seconds()
+	roundCount := meter.capacity * roundSeconds
+	toleratedCount, leastCount := roundCount+3*math.Sqrt(roundCount), min(meter.excessCount, -float64(meter.stride-1)*roundCount)
+	meter.excessCount = min(max(meter.excessCount+count-meter.capacity*elapsed.Seconds(), leastCount), 2*toleratedCount)
+
+	meter.onsetRate += (count/elapsed.Seconds() - meter.onsetRate) * -math.Expm1(-elapsed.Seconds()/onsetHorizon.Seconds())
+	if meter.fullDuration += elapsed; meter.onsetRate < saturatedShare*meter.ceiling {
+		meter.fullDuration = 0
+	}
+	isAtCeiling := meter.excessCount > toleratedCount-roundCount/2 && meter.fullDuration.Seconds() > onsetRoundCount*roundSeconds
+	isCredible := meter.honestShare*meter.rate >= meter.capacity/2 && (meter.lag > maxUsualLag || meter.holdDuration > 0)
+	return meter.excessCount > toleratedCount, isAtCeiling || isCredible && meter.survey.hasBacklog()
+}
+
+// advanceAdmitted returns the integral over elapsed of the probability with which the arriving tips were admitted.
+func (meter *Meter) advanceAdmitted(elapsed time.Duration) float64 {
+	seconds, present := meter.admitted[0]*elapsed.Seconds(), min(max(meter.survey.getProbability(), meter.probability/2), 2*meter.probability)
+	for range max(elapsed.Round(updateInterval)/updateInterval, 1) {
+		meter.admitted = append(slices.Delete(meter.admitted, 0, 1), present)
 	}
 	return seconds
 }
-
-// followBacklog returns 0 until the rest of what caused the backlog would arrive within
-// one path, so that the uplinks neither idle afterwards nor drain slowly. From then on
-// it returns the probability that turns the measured demand into the capacity.
-func (meter *Meter) followBacklog(lag time.Duration, isCongested bool) float64 {
-	b, presentSeconds := &meter.backlog, meter.GetProbability()*updateInterval.Seconds()
-	if meter.hasBacklog() {
-		b.admittedSeconds, b.laterSeconds = b.admittedSeconds+presentSeconds, b.laterSeconds+presentSeconds
-		b.arrivedCount += float64(meter.broadcastCount - meter.samples[len(meter.samples)-2].broadcastCount)
-	} else {
-		first := meter.samples[len(meter.samples)-1-onsetSampleCount]
-		*b = backlog{
-			admittedSeconds: meter.sumAdmitted(first.lag, onsetSampleCount),
-			arrivedCount:    float64(meter.broadcastCount - first.broadcastCount), limit: meter.GetProbability(),
-		}
-	}
-	inFlightSeconds := meter.sumAdmitted(lag, 0)
-	arrivedSeconds := max(b.admittedSeconds-inFlightSeconds, 0)
-	secondsPerBroadcast := arrivedSeconds / (b.arrivedCount + 1)
-	b.admittedSeconds, b.arrivedCount = b.admittedSeconds-arrivedSeconds/demandMemoryCount, b.arrivedCount*(1-1.0/demandMemoryCount)
-	load := meter.getUsableCapacity()
-	if meter.throughput.isSaturated && meter.rate >= busyTreeShare*b.limit*meter.treesPerSecond {
-		b.limit = min(b.limit, hiddenDemandLoad*load/meter.treesPerSecond)
-	}
-	if b.remainingCount--; isCongested {
-		if b.remainingCount < meter.lagCount-1 {
-			b.laterSeconds = 0
-		}
-		b.remainingCount, load = meter.lagCount, min(load, drainLoad*meter.rate)
-		if inFlightSeconds-b.laterSeconds > meter.rate*float64(meter.pathCount+1)*updateInterval.Seconds()*secondsPerBroadcast {
-			return 0
-		}
-	}
-	return min(load*secondsPerBroadcast, b.limit)
-}
-
-// handleFlashCrowd freezes the probability at floor for the broadcasts that were shed,
-// and keeps following the rate for submissions.
-func (meter *Meter) handleFlashCrowd(floor float64) {
-	forSubmissions := meter.submissionFactor * meter.followRate(flashCrowdRateFactor*max(meter.rate, meter.capacity))
-	factor := max(min(forSubmissions, 1)/floor, 1)
-	for index := range meter.probabilities {
-		meter.probabilities[index] *= meter.submissionFactor / factor
-	}
-	meter.submissionFactor, meter.backlog = factor, backlog{}
-	meter.frozenCount = meter.lagCount
-	meter.probabilities[len(meter.probabilities)-1] = min(forSubmissions, floor)
-}
-
-// detectShedding reports whether the leaves have at least halved the load. It carries too
-// small a count over to the next updates.
-func (s *signature) detectShedding(capacity int) (isShedding bool) {
-	s.previousCount, s.peakCount = s.count, max(s.peakCount, s.count-s.previousCount)
-	if s.updateCount++; s.count < signatureCount && s.updateCount < rateSampleCount {
-		return false
-	}
-	isNearCapacity := 2*s.peakCount >= capacity
-	for index := range s.favoredCounts {
-		if isNearCapacity && s.count >= max(signatureCount>>index, min(capacity, signatureCount)) && 100*slices.Max(s.favoredCounts[index][:]) >= signaturePercent*s.count {
-			isShedding = true
-		}
-	}
-	*s = signature{}
-	return isShedding
-}
-
-// followRate returns the probability that turns rate into the target load. It is not
-// known which of the earlier probabilities caused that rate, so the present one
-// changes only as far as all of them agree. Otherwise a correction would be repeated
-// at each update until its effect arrives.
-func (meter *Meter) followRate(rate float64) float64 {
-	observedEnd, present := len(meter.probabilities)-meter.lagCount+observedCount, meter.GetProbability()
-	lowest := slices.Min(meter.getLagged()[:observedCount]) * min(targetLoad*meter.getUsableCapacity()/rate, growthPerLag)
-	highest := slices.Max(meter.probabilities[observedEnd-observedCount-meter.retryCount:observedEnd]) * toleratedLoad * meter.getUsableCapacity() / rate
-	return min(max(present, lowest), highest, present*growthPerUpdate, 1)
-}
-
-// SelectReleases returns the messages of a leaf's batch of cellCount cells that it
-// should release. All leaves rank messages alike, so those of one tree agree. A
-// shed message is a failed attempt, which its sender retries. sharedVariance is that of relay.Release.
-func (meter *Meter) SelectReleases(round uint64, messages []*message.Message, cellCount, sharedVariance, burstSize int) []*message.Message {
-	count := float64(len(messages))
-	treeCount := count + (float64(cellCount)-count)/meter.leafCoverShare
-	attemptRate := max(count-2*math.Sqrt(count+float64(sharedVariance)), 0) / treeCount * meter.treesPerSecond
-	limit := meter.capacity * float64(burstSize)
-	if len(messages) == 0 || attemptRate <= limit {
-		return messages
-	}
-	getRank := func(candidate *message.Message) float64 {
-		return float64(getPriority(candidate.Fingerprint(), int(round/priorityRoundCount%priorityCount))) / (1 << 16)
-	}
-	slices.SortFunc(messages, func(a, b *message.Message) int { return cmp.Compare(getRank(a), getRank(b)) })
-	// Retries of shed messages have high ranks, so the share alone would leave the network idle.
-	share := limit / attemptRate
-	releaseCount := int(math.Ceil(computeLowerBound(share * count)))
-	for releaseCount < len(messages) && getRank(messages[releaseCount]) < share {
-		releaseCount++
-	}
-	return messages[:releaseCount]
-}
-
-// computeLowerBound subtracts two standard deviations from a Poisson count, so that chance rarely has an effect.
-func computeLowerBound(count float64) float64 { return max(count-2*math.Sqrt(count), 0) }

@@ -1,352 +1,203 @@
 package admission_test
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
 	"treecast/internal/core/admission"
+	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
-	"treecast/internal/testutil/knownbug"
-	"treecast/internal/testutil/messagetest"
+	"treecast/internal/format/wire"
 	"treecast/internal/testutil/rostertest"
 )
 
 const (
-	capacity       = 100
+	maxRate        = 500
 	treesPerSecond = 10_000
+	treeDuration   = 2 * time.Second
+	stepsPerSecond = 4
+	// Each relay uploads copyCount copies of each tip.
+	copyCount = 1.3
 )
 
-// network closes the feedback loop around one Meter.
+// network closes the feedback loop around the meters of some relays. All tips of one second are released together.
 type network struct {
-	*admission.Meter
-	now            clock.Local
-	broadcastCount float64 // not yet recorded
-	lastID         message.ID
-	// inFlight has one entry per second from an admission to its arrival at every node.
-	inFlight []float64
-	// The uplinks carry at most maxRate broadcasts per second. queue has one entry for
-	// each second since the arrival of its oldest broadcast.
-	maxRate float64
-	queue   []float64
-	// ownLag is added to the lag that the queue causes.
-	ownLag time.Duration
-	// delivered has the broadcasts that arrived in each second.
-	delivered []float64
+	meters  []*admission.Meter
+	uplinks []*uplink.Budget
+	random  *rand.Rand
+	now     clock.Local
+	// inFlight has the tips of each second from their admission to their release, and queuedCount those that await the uplinks.
+	inFlight    []float64
+	queuedCount float64
+	payloadSize int
+	// carriedRate is the bytes of tips per second that gossip spreads.
+	carriedRate float64
+	// lie, if not nil, is the report of a quarter of the relays.
+	lie *wire.LoadReport
+	// floodRate ignores admission.
+	floodRate float64
+	// maxDelay is the longest time that a tip has queued, in seconds.
+	maxDelay float64
 }
 
-func newNetwork(t *testing.T) *network { return newNetworkWithLag(t, 3*time.Second, 5) }
-
-func newNetworkWithLag(t *testing.T, treeDuration time.Duration, lagSeconds int) *network {
-	members := rostertest.NewNetwork(t, treesPerSecond/250, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxBroadcastRate = 250, 1000, capacity
+func newMembers(t *testing.T, maxRate uint32) *roster.Roster {
+	return rostertest.NewNetwork(t, treesPerSecond/250, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxBroadcastRate = 250, 1000, maxRate
 	}).Roster
-	return &network{Meter: admission.NewMeter(members, treeDuration, 20), inFlight: make([]float64, lagSeconds), maxRate: math.Inf(1)}
 }
 
-// offer submits demand broadcasts per second, and returns the admitted ones of each second.
-func (n *network) offer(demand float64, secondCount int) []float64 {
-	var admitted []float64
+// newNetwork returns a network that has carried 20 tips of the largest size per second for a while. They take lagSeconds to their release.
+func newNetwork(t *testing.T, uplinkMbit float64, lagSeconds int) *network {
+	n := &network{
+		random: rand.New(rand.NewPCG(1, 2)), now: clock.Local(time.Hour), inFlight: make([]float64, lagSeconds),
+		payloadSize: message.MaxPayloadSize, carriedRate: uplinkMbit * 1e6 / 8 / copyCount,
+	}
+	members := newMembers(t, maxRate)
+	for index := range 12 {
+		n.uplinks = append(n.uplinks, uplink.NewBudget(uplinkMbit))
+		n.meters = append(n.meters, admission.NewMeter(members, treeDuration, n.uplinks[index]))
+	}
+	n.offer(20, 20)
+	return n
+}
+
+func (n *network) getTipSize() float64 {
+	return float64(n.payloadSize + message.MaxEncodedSize - message.MaxPayloadSize)
+}
+
+// getCarriedRate returns the tips per second that saturate gossip.
+func (n *network) getCarriedRate() float64 { return n.carriedRate / n.getTipSize() }
+
+// offer submits demand tips per second, evenly to all relays, and returns the admitted ones of each second.
+func (n *network) offer(demand float64, secondCount int) (admitted []float64) {
 	for range secondCount {
-		n.now = n.now.Add(time.Second)
-		slot := &n.inFlight[int(n.now.Sub(0)/time.Second)%len(n.inFlight)]
-		arrivedCount := 0.0
-		for n.queue = append(n.queue, *slot); len(n.queue) > 0 && arrivedCount+n.queue[0] <= n.maxRate; n.queue = n.queue[1:] {
-			arrivedCount += n.queue[0]
+		n.queuedCount += n.inFlight[0] + n.floodRate
+		admittedCount := 0.0
+		for range stepsPerSecond {
+			admittedCount += demand / stepsPerSecond * n.runStep()
 		}
-		if len(n.queue) > 0 {
-			n.queue[0], arrivedCount = n.queue[0]-(n.maxRate-arrivedCount), n.maxRate
-		}
-		n.broadcastCount, n.delivered = n.broadcastCount+arrivedCount, append(n.delivered, arrivedCount)
-		for ; n.broadcastCount >= 1; n.broadcastCount-- {
-			n.lastID = sha256.Sum256(n.lastID[:])
-			n.RecordBroadcast(n.lastID)
-		}
-		n.Update(n.now, n.ownLag+time.Duration(len(n.queue))*time.Second*10/13)
-		*slot = demand * n.GetProbability()
-		admitted = append(admitted, *slot)
+		admitted = append(admitted, admittedCount)
+		n.inFlight = append(n.inFlight[1:], max(admittedCount+n.random.NormFloat64()*math.Sqrt(admittedCount), 0))
 	}
 	return admitted
 }
 
-func TestDemandWithinCapacityIsAdmittedInFull(t *testing.T) {
-	for _, demand := range []float64{0, 1, 0.95 * capacity} {
-		n := newNetwork(t)
-		if least := slices.Min(n.offer(demand, 120)); least != demand || n.GetProbability() != 1 || n.GetRate() != demand {
-			t.Errorf("demand %v: admitted as few as %v, and measured %v", demand, least, n.GetRate())
+// runStep returns the mean probability.
+func (n *network) runStep() (probability float64) {
+	n.now = n.now.Add(time.Second / stepsPerSecond)
+	count := int(min(n.queuedCount, n.getCarriedRate()/stepsPerSecond))
+	n.queuedCount -= float64(count)
+	delay := n.queuedCount / n.getCarriedRate()
+	n.maxDelay = max(n.maxDelay, delay)
+	for index, meter := range n.meters {
+		n.uplinks[index].Spend(n.now, uplink.ClassNewTips, int(copyCount*float64(count)*n.getTipSize()))
+		for range 2 {
+			if n.lie != nil && n.random.IntN(4) == 0 {
+				meter.RecordLoadReport(*n.lie)
+			} else {
+				meter.RecordLoadReport(n.meters[n.random.IntN(len(n.meters))].GetLoadReport())
+			}
 		}
+		meter.RecordArrivals(n.now, count, n.payloadSize, time.Duration(delay*float64(time.Second)))
+		probability += meter.GetProbability() / float64(len(n.meters))
+	}
+	return probability
+}
+
+func assertWithin(t *testing.T, admitted []float64, least, most float64) {
+	t.Helper()
+	if slices.Min(admitted) < least || slices.Max(admitted) > most {
+		t.Errorf("expected %.0f to %.0f admitted tips per second; got %.0f", least, most, admitted)
 	}
 }
 
-func TestOverloadSettlesNearCapacityAndEnds(t *testing.T) {
-	for _, demand := range []float64{1.2 * capacity, 2 * capacity, 10 * capacity, treesPerSecond, 3 * treesPerSecond} {
-		n := newNetwork(t)
-		n.offer(demand, 90)
-		if admitted := n.offer(demand, 120); slices.Min(admitted) < 1.05*capacity || slices.Max(admitted) > 1.25*capacity {
-			t.Errorf("demand %v: admitted %v to %v per second", demand, slices.Min(admitted), slices.Max(admitted))
-		}
-		if n.offer(capacity/4, 45); n.GetProbability() != 1 {
-			t.Errorf("demand %v: the probability is %v 45 s after the overload", demand, n.GetProbability())
-		}
+func TestDemandWithinTheCapacityIsAdmittedInFull(t *testing.T) {
+	for _, test := range []struct {
+		uplinkMbit, demand float64
+		payloadSize        int
+	}{{1000, 0.9 * maxRate, message.MaxPayloadSize}, {20, 300, message.MaxPayloadSize}, {20, 1000, 800}} {
+		n := newNetwork(t, test.uplinkMbit, 3)
+		n.payloadSize = test.payloadSize
+		assertWithin(t, n.offer(test.demand, 120), 0.9999*test.demand, 1.0001*test.demand)
 	}
 }
 
-func TestOnsetOfOverloadKeepsAdmissionNearCapacity(t *testing.T) {
-	for _, treeDuration := range []time.Duration{3500 * time.Millisecond, 5 * time.Second} {
-		for extraSeconds := 1; extraSeconds <= 3; extraSeconds++ {
-			n := newNetworkWithLag(t, treeDuration, int(treeDuration.Seconds())+extraSeconds)
-			n.offer(capacity/2, 20)
-			if admitted := n.offer(5*capacity, 90); slices.Min(admitted) < 0.8*capacity || slices.Max(admitted[15:]) > 1.25*capacity {
-				t.Errorf("tree of %v, %d s of gossip: admitted %.0f", treeDuration, extraSeconds, admitted)
+// The assumed lag is that of 3 s. Elastic slots and queues in the senders make the real one longer.
+func TestOverloadSettlesAtTheCapacityWithoutOscillation(t *testing.T) {
+	for _, uplinkMbit := range []float64{3, 20, 1000} {
+		for _, lagSeconds := range []int{2, 3, 5} {
+			for _, factor := range []float64{1.3, 2, 5} {
+				n := newNetwork(t, uplinkMbit, lagSeconds)
+				capacity := min(maxRate, 0.8*n.getCarriedRate())
+				n.offer(factor*capacity, int(40+10*factor))
+				tolerance := 0.1*capacity + 2*math.Sqrt(capacity)
+				assertWithin(t, n.offer(factor*capacity, 120), 0.95*capacity-tolerance, 0.95*capacity+tolerance)
+				assertWithin(t, n.offer(capacity/4, 30)[20:], 0.9999*capacity/4, capacity)
 			}
 		}
 	}
 }
 
-func TestSaturatedUplinksDrainWithoutIdling(t *testing.T) {
-	for _, maxRate := range []float64{1.2 * capacity, 1.5 * capacity, 1.8 * capacity} {
-		for _, demand := range []float64{2 * capacity, 3 * capacity, 5 * capacity} {
-			n := newNetworkWithLag(t, 3800*time.Millisecond, 5)
-			n.maxRate = maxRate
-			n.offer(capacity/2, 20)
-			n.offer(demand, 120)
-			for second := 25; second+5 <= len(n.delivered); second++ {
-				if step := n.delivered[second : second+5]; step[0]+step[1]+step[2]+step[3]+step[4] < 5*0.8*capacity {
-					t.Fatalf("maxRate %v, demand %v: delivered %.0f from second %d", maxRate, demand, step, second)
-				}
-			}
-			if len(n.queue) > 4 {
-				t.Errorf("maxRate %v, demand %v: the queue is %d s long after 2 minutes", maxRate, demand, len(n.queue))
-			}
-		}
+// Uplinks of 20 Mbit/s carry 417 tips a second, so the burst's backlog must drain first.
+func TestRefusalsEndSoonAfterABurst(t *testing.T) {
+	for uplinkMbit, maxSeconds := range map[float64]int{20: 13, 50: 5} {
+		n := newNetwork(t, uplinkMbit, 3)
+		n.offer(200, 20)
+		n.offer(700, 10)
+		assertWithin(t, n.offer(200, 60)[maxSeconds:], 199.9, 200.1)
 	}
 }
 
-func TestAdmissionFollowsUplinksThatCarryLessThanTheCapacity(t *testing.T) {
-	for _, maxRate := range []float64{0.1 * capacity, 0.25 * capacity, 0.45 * capacity, 0.8 * capacity} {
-		for _, demand := range []float64{1.3 * maxRate, 4 * maxRate} {
-			n := newNetworkWithLag(t, 3800*time.Millisecond, 5)
-			n.maxRate = maxRate
-			n.offer(maxRate/2, 20)
-			n.offer(demand, 120)
-			deliveredCount, maxQueueSeconds := 0.0, 0
-			for range 300 {
-				n.offer(demand, 1)
-				deliveredCount, maxQueueSeconds = deliveredCount+n.delivered[len(n.delivered)-1], max(maxQueueSeconds, len(n.queue))
-			}
-			if maxQueueSeconds > 15 || deliveredCount < 0.7*300*maxRate {
-				t.Errorf("maxRate %v, demand %v: the queue grew to %d s, and %.0f a second were delivered", maxRate, demand, maxQueueSeconds, deliveredCount/300)
-			}
-			if n.offer(maxRate/4, 60); n.GetProbability() != 1 {
-				t.Errorf("maxRate %v, demand %v: the probability is %v a minute after the overload", maxRate, demand, n.GetProbability())
-			}
-		}
+func TestLyingRelaysMoveTheAdmittedRateLittle(t *testing.T) {
+	for _, lie := range []wire.LoadReport{{}, {ByteRate: 255, Probability: 255, HasBacklog: true}, {ByteRate: 255}, {Probability: 255}} {
+		n := newNetwork(t, 20, 3)
+		n.lie = &lie
+		capacity := 0.8 * n.getCarriedRate()
+		assertWithin(t, n.offer(200, 300), 199.9, 200.1)
+		n.offer(3*capacity, 60)
+		assertWithin(t, n.offer(3*capacity, 120), 0.75*capacity, 1.15*capacity)
 	}
 }
 
-func TestCongestionLowersAdmissionOnlyUnderLoad(t *testing.T) {
-	for demand, isLimited := range map[float64]bool{0.2 * capacity: false, 0.9 * capacity: true} {
-		n := newNetwork(t)
-		n.offer(demand, 20)
-		n.ownLag = 3 * time.Second
-		if n.offer(demand, 1); n.GetProbability() < 1 != isLimited || n.GetProbability() <= 0 {
-			t.Errorf("demand %v: the probability is %v", demand, n.GetProbability())
-		}
+// The relays' upload_mbit_s is far too high, or their processors are the limit.
+func TestAdmissionFollowsABacklogThatTheUplinksDoNotExplain(t *testing.T) {
+	n := newNetwork(t, 100, 3)
+	n.carriedRate /= 20
+	n.offer(400, 90)
+	n.maxDelay = 0
+	admitted := n.offer(400, 600)
+	total := 0.0
+	for _, count := range admitted {
+		total += count
+	}
+	if share := total / 600 / n.getCarriedRate(); share < 0.7 || n.maxDelay > 10 {
+		t.Errorf("%.2f of what gossip carries was admitted, and tips queued for up to %.0f s: %.0f", share, n.maxDelay, admitted)
 	}
 }
 
-func TestLeavesShedOnlyAFlashCrowdAndAgreeOnWhat(t *testing.T) {
-	meter := newNetwork(t)
-	var messages []*message.Message
-	for index := range 1000 {
-		messages = append(messages, messagetest.NewChannel(keys.NetworkID{}, strconv.Itoa(index)).Sign(1, "tip"))
-	}
-	if selected := meter.SelectReleases(0, slices.Clone(messages[:4]), 64, 0, 1); len(selected) != 4 {
-		t.Errorf("released %d of 4 messages that chance put in one batch", len(selected))
-	}
-	if selected := meter.SelectReleases(0, nil, 0, 0, 1); len(selected) != 0 {
-		t.Errorf("an empty batch released %d messages", len(selected))
-	}
-	// Every tree carries a message, and capacity * 10 attempts may be released.
-	selected := meter.SelectReleases(0, slices.Clone(messages), len(messages), 0, 10)
-	if len(selected) < 70 || len(selected) > 140 {
-		t.Errorf("released %d of 1000 messages; expected about a tenth", len(selected))
-	}
-	if atOtherLeaf := newNetwork(t).SelectReleases(1, slices.Clone(messages), len(messages), 0, 10); !slices.Equal(atOtherLeaf, selected) {
-		t.Error("another leaf released other messages in the next round")
-	}
-	if later := meter.SelectReleases(100, slices.Clone(messages), len(messages), 0, 10); slices.Equal(later, selected) {
-		t.Error("the same messages are shed for ever")
-	}
-	retries := slices.DeleteFunc(messages, func(candidate *message.Message) bool { return slices.Contains(selected, candidate) })
-	if count := len(meter.SelectReleases(4, retries, len(retries), 0, 10)); count < 70 || count > 140 {
-		t.Errorf("released %d of %d retries of shed messages; expected about a tenth", count, len(retries))
+func TestRestartedNodeAdoptsTheNetworksProbability(t *testing.T) {
+	n := newNetwork(t, 1000, 3)
+	n.offer(5*maxRate, 90)
+	n.meters[0] = admission.NewMeter(newMembers(t, maxRate), treeDuration, n.uplinks[0])
+	n.offer(5*maxRate, 40)
+	if ratio := n.meters[0].GetProbability() / n.meters[1].GetProbability(); ratio < 0.8 || ratio > 1.25 {
+		t.Errorf("the restarted node admits %.2f times as much as another", ratio)
 	}
 }
 
-// The batch has 19 cells of cover, and one or 20 that each carry 8 messages.
-func TestOneSharedCellIsNoFlashCrowdAmong50000Members(t *testing.T) {
-	meter := admission.NewMeter(rostertest.NewNetwork(t, 50_000, func(parameters *roster.Parameters, _ []roster.Member) {
-		*parameters = roster.NewDefaultParameters(50_000)
-	}).Roster, 3*time.Second, 20)
-	for sharedCount, isShed := range map[int]bool{1: false, 20: true} {
-		var messages []*message.Message
-		for index := range 8 * sharedCount {
-			messages = append(messages, messagetest.NewChannel(keys.NetworkID{}, strconv.Itoa(index)).Sign(1, "tip"))
-		}
-		if count := len(meter.SelectReleases(0, messages, len(messages)+19, sharedCount*8*7, 1)); count < len(messages) != isShed {
-			t.Errorf("released %d of %d messages", count, len(messages))
-		}
-	}
-}
-
-func TestEveryNodeSeesThatLeavesAreShedding(t *testing.T) {
-	var messages []*message.Message
-	for index := range 1000 {
-		messages = append(messages, messagetest.NewChannel(keys.NetworkID{}, strconv.Itoa(index)).Sign(1, "tip"))
-	}
-	selected := newNetwork(t).SelectReleases(100, slices.Clone(messages), len(messages), 0, 10)
-	for name, arrived := range map[string][]*message.Message{"selected": selected, "unselected": messages[:len(selected)]} {
-		n := newNetwork(t)
-		n.offer(1, 10)
-		for _, received := range arrived {
-			n.RecordBroadcast(received.ID())
-		}
-		if n.offer(1, 1); n.GetProbability() < 1 != (name == "selected") {
-			t.Errorf("after %d %s messages the probability is %v", len(arrived), name, n.GetProbability())
-		}
-		if first := n.GetSubmissionProbability(); first < 0.2 {
-			t.Errorf("after %s messages, %v of the submissions are admitted before any retry", name, first)
-		}
-		if n.offer(1, 120); n.GetProbability() != 1 {
-			t.Errorf("two minutes after %s messages the probability is %v", name, n.GetProbability())
-		}
-	}
-}
-
-func TestFewBroadcastsShowAFlashCrowdOnlyAtALowCapacity(t *testing.T) {
-	for rate, isLimited := range map[uint32]bool{10: true, 500: false} {
-		n := newNetwork(t)
-		n.SetRoster(rostertest.NewNetwork(t, 4, func(parameters *roster.Parameters, _ []roster.Member) {
-			parameters.TreesPerRound, parameters.MaxBroadcastRate = 250, rate
-		}).Roster, 3*time.Second)
-		n.offer(0, 8)
-		for range 12 {
-			n.RecordBroadcast(message.ID{})
-		}
-		if n.offer(0, 4); n.GetProbability() < 1 != isLimited {
-			t.Errorf("max_broadcast_rate %d: the probability is %v", rate, n.GetProbability())
-		}
-	}
-}
-
-func TestCongestionAfterAFlashCrowdLowersSubmissionsToTheFloor(t *testing.T) {
-	n := newNetwork(t)
-	n.offer(capacity, 10)
-	for range 100 {
-		n.RecordBroadcast(message.ID{})
-	}
-	n.offer(capacity, 1)
-	n.ownLag = 3 * time.Second
-	if n.offer(capacity, 1); n.GetSubmissionProbability() > 1.01*capacity/treesPerSecond {
-		t.Errorf("%v of the submissions are admitted", n.GetSubmissionProbability())
-	}
-}
-
-// measureLimitedSeconds returns for how many of 500 s submissions are limited, if a member sends count chosen IDs every intervalSeconds.
-func measureLimitedSeconds(t *testing.T, count, intervalSeconds int) (limitedSeconds int) {
-	n := newNetwork(t)
-	n.offer(1, 10)
-	for second := range 500 {
-		for index := 0; second%intervalSeconds == 0 && index < count; index++ {
-			n.RecordBroadcast(message.ID{})
-		}
-		if n.offer(1, 1); n.GetSubmissionProbability() < 1 {
-			limitedSeconds++
-		}
-	}
-	return limitedSeconds
-}
-
-func TestChosenIDsDoNotFakeALastingOverload(t *testing.T) {
-	for _, test := range []struct{ count, intervalSeconds, maxLimitedSeconds int }{
-		{capacity / 3, 1, 0}, {capacity, 7, 30}, {capacity * 7 / 10, 1, 60},
-	} {
-		if limitedSeconds := measureLimitedSeconds(t, test.count, test.intervalSeconds); limitedSeconds > test.maxLimitedSeconds {
-			t.Errorf("%+v: submissions were limited for %d s", test, limitedSeconds)
-		}
-	}
-}
-
-func TestChosenIDsBelowTheCapacityCauseNoRefusals(t *testing.T) {
-	var violation error
-	if limitedSeconds := measureLimitedSeconds(t, capacity*7/10, 1); limitedSeconds > 0 {
-		violation = fmt.Errorf("submissions were limited for %d s; expected 0", limitedSeconds)
-	}
-	knownbug.ExpectFailure(t, "chosen-ids-fake-overload", violation)
-}
-
-func TestBacklogOfAPauseIsNoOverload(t *testing.T) {
-	const demand, pauseSeconds = 0.6 * capacity, 7
-	n := newNetwork(t)
-	n.offer(demand, 30)
-	n.now = n.now.Add(pauseSeconds * time.Second)
-	n.Update(n.now, 0)
-	n.queue = append(n.queue, demand*pauseSeconds)
-	if least := slices.Min(n.offer(demand, 30)); least != demand {
-		t.Errorf("admitted as few as %v of %v per second", least, demand)
-	}
-}
-
-func TestFakedSheddingDoesNotDelayTheReactionToAnOverload(t *testing.T) {
-	// The zero ID has the best priority, like a chosen one or one that shedding leaves release.
-	recordFavored := func(n *network, count int) {
-		for range count {
-			n.RecordBroadcast(message.ID{})
-		}
-		n.offer(0, 1)
-	}
-	measureReaction := func(fakedSeconds int) (seconds int) {
-		n := newNetwork(t)
-		for range fakedSeconds {
-			recordFavored(n, capacity*7/10)
-		}
-		for n.offer(1, 120); n.GetProbability() == 1 && seconds < 600; seconds++ {
-			recordFavored(n, capacity)
-		}
-		return seconds
-	}
-	usualSeconds, delayedSeconds := measureReaction(0), measureReaction(60)
-	if usualSeconds != 1 {
-		t.Fatalf("the reaction takes %d s without faked shedding; expected 1 s", usualSeconds)
-	}
-	var violation error
-	if delayedSeconds > usualSeconds {
-		violation = fmt.Errorf("the reaction takes %d s; expected %d s", delayedSeconds, usualSeconds)
-	}
-	knownbug.ExpectFailure(t, "shed-retries-look-like-spare-capacity", violation)
-}
-
-// Each node gets several submissions per tree, so a small fall of the probability does not lower the rate.
-func TestSaturationEndsAlthoughFullTreesHideTheDemand(t *testing.T) {
-	const treeRate, maxRate = 60, 25
-	n := newNetwork(t)
-	n.SetRoster(rostertest.NewNetwork(t, treeRate, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxBroadcastRate = 1, 1000, capacity
-	}).Roster, 3*time.Second)
-	n.offer(1, 10)
-	n.ownLag = 3 * time.Second // The excess is lost and retried, so neither the lag nor the rate shows it.
-	for range 20 {
-		n.offer(maxRate/n.GetProbability(), 1)
-	}
-	if admittedRate := n.GetProbability() * treeRate; admittedRate > 0.7*maxRate {
-		t.Errorf("full trees would carry %.0f broadcasts a second; expected at most 70%% of %d", admittedRate, maxRate)
+func TestRetriesAreSpreadOnlyAfterASaturation(t *testing.T) {
+	n := newNetwork(t, 20, 3)
+	n.offer(300, 30)
+	usualSpread := n.meters[0].GetRetrySpread()
+	n.offer(20*maxRate, 1)
+	n.offer(0, 12)
+	crowdSpread := n.meters[0].GetRetrySpread()
+	if n.offer(20, 90); usualSpread != 1 || crowdSpread != 16 || n.meters[0].GetRetrySpread() != 1 {
+		t.Errorf("the spread is %v, %v and %v rounds; expected 1, 16 and 1", usualSpread, crowdSpread, n.meters[0].GetRetrySpread())
 	}
 }

@@ -12,7 +12,11 @@ import (
 
 // newTokenCluster returns four directories whose threshold rate is 45 messages a second.
 func newTokenCluster(t *testing.T, config options) *cluster {
-	config.directoryCount, config.editParameters = 4, func(parameters *roster.Parameters) { parameters.MaxBroadcastRate = 50 }
+	return newTokenClusterWithRate(t, config, 50)
+}
+
+func newTokenClusterWithRate(t *testing.T, config options, maxRate uint32) *cluster {
+	config.directoryCount, config.editParameters = 4, func(parameters *roster.Parameters) { parameters.MaxBroadcastRate = maxRate }
 	c := newCluster(t, config)
 	c.Roster = rostertest.SignUpdate(t, c.Operator, c.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
 		header.TokenKey.Modulus[0], header.TokenKey.Modulus[255] = 0x80, 1
@@ -87,6 +91,23 @@ func TestBacklogOfAMinorityPartitionIsNoFlood(t *testing.T) {
 		c.broadcastTips(test.rate * int(test.duration.Seconds()))
 		if mode := c.runLargeTips(40, 10*time.Second, 0); (mode != chain.TokensOff) != test.isFloodExpected {
 			t.Errorf("after %v at %d tips a second, the token mode is %d", test.duration, test.rate, mode)
+		}
+	}
+}
+
+func TestSmallTipsCountLessTowardTheDefaultThreshold(t *testing.T) {
+	t.Parallel()
+	for payloadSize, expected := range map[int]chain.TokenMode{800: chain.TokensOff, 4000: chain.TokensAnnounced} {
+		c, mode := newTokenClusterWithRate(t, options{}, 500), chain.TokensOff
+		for range 50 {
+			for range 100 {
+				c.poolAt(c.hosts, c.signChannel(1, strings.Repeat("x", payloadSize))...)
+			}
+			c.runFor(100 * time.Millisecond)
+			mode = max(mode, c.head.TokenMode)
+		}
+		if mode != expected {
+			t.Errorf("1,000 tips of %d bytes a second give the token mode %d; expected %d", payloadSize, mode, expected)
 		}
 	}
 }

@@ -25,8 +25,10 @@ type parameters struct {
 	HistorySize     uint64
 	HistoryDuration time.Duration
 	LifetimeHours   message.Hour
+	// SmallTipDiscountPercent is 0 in the logs of earlier releases, whose ThresholdRate also had its two bytes.
+	SmallTipDiscountPercent uint16
 	// ThresholdRate is 0 if the chain does not decide the token mode.
-	ThresholdRate       uint32
+	ThresholdRate       uint16
 	HasPreferredMonitor bool
 	PreferredMonitor    roster.Index
 }
@@ -35,7 +37,7 @@ func getParameters(members *roster.Roster) parameters {
 	values := members.Parameters
 	result := parameters{
 		HistorySize: uint64(values.HistoryMiB) << 20, HistoryDuration: values.GetHistoryDuration(), LifetimeHours: message.Hour(values.MessageLifetimeHours),
-		ThresholdRate: members.GetTokenThresholdRate(),
+		SmallTipDiscountPercent: uint16(values.GetSmallTipDiscountPercent()), ThresholdRate: uint16(members.GetTokenThresholdRate()),
 	}
 	result.PreferredMonitor, result.HasPreferredMonitor = members.Directory()
 	return result

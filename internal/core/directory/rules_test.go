@@ -32,7 +32,7 @@ func TestUnboundTokenIsKeptOnlyWhileTwoDirectoriesRunTheEarlierRelease(t *testin
 func TestRaisedThresholdEndsTokenModeOnceAllDirectoriesKnowThatRule(t *testing.T) {
 	for _, test := range []struct {
 		rules         ruleSet
-		thresholdRate uint32
+		thresholdRate uint16
 		expected      chain.TokenMode
 	}{{knownRules, 200, chain.TokensOff}, {knownRules, 50, chain.TokensEnforced}, {knownRules &^ raisedThresholdRuleBit, 200, chain.TokensEnforced}} {
 		f := newFixture(t, 4)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"treecast/internal/core/admission"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/codec"
 	"treecast/internal/format/keys"
@@ -159,6 +160,7 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	}
 	next.advanceFloor()
 	arrivalCount := next.flood.CountArrivals(next.getPooledEnd(), header.TokenMode) + len(verdicts.rejections)
+	arrivalCount = admission.WeighArrivals(arrivalCount, verdicts.listings, int(next.parameters.SmallTipDiscountPercent))
 	if seq.state.header.Import.IsOpen { // The import is no load, and none of its messages expires meanwhile.
 		arrivalCount = 0
 	} else {

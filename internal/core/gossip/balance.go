@@ -24,16 +24,22 @@ const (
 
 // loadMeter has the loads of the uplinks as of the last sweep, as shares of their rates.
 type loadMeter struct {
-	own, reference float64
-	busyDuration   time.Duration
-	measuredAt     clock.Local
+	// urgent is own without history.
+	own, urgent, reference       float64
+	busyDuration, urgentDuration time.Duration
+	measuredAt                   clock.Local
 }
 
 // measureLoads runs once per sweep.
 func (gossip *Gossip) measureLoads(now clock.Local) {
-	meter, busyDuration := &gossip.loads, gossip.Uplink.GetBusyDuration(uplink.ClassHistory)
-	meter.own = meter.own*max(1-now.Sub(meter.measuredAt).Seconds()/loadHorizon.Seconds(), 0) + (busyDuration-meter.busyDuration).Seconds()/loadHorizon.Seconds()
-	meter.own, meter.busyDuration, meter.measuredAt = min(meter.own, 1), busyDuration, now
+	meter := &gossip.loads
+	addSample := func(load *float64, counted *time.Duration, lowest uplink.Class) {
+		total, decay := gossip.Uplink.GetBusyDuration(lowest), max(1-now.Sub(meter.measuredAt).Seconds()/loadHorizon.Seconds(), 0)
+		*load, *counted = min(decay**load+(total-*counted).Seconds()/loadHorizon.Seconds(), 1), total
+	}
+	addSample(&meter.own, &meter.busyDuration, uplink.ClassHistory)
+	addSample(&meter.urgent, &meter.urgentDuration, uplink.ClassNewTips)
+	meter.measuredAt = now
 	loads := make([]float64, 0, maxInboundLinkCount)
 	for _, neighbor := range gossip.links {
 		if neighbor.receiver.receivedCount > 0 && now >= neighbor.puller.penaltyUntil {

@@ -88,7 +88,9 @@ type Gossip struct {
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
 	nextServeAt    clock.Local
-	nextRepeatAt   clock.Local
+	// historyDueAt is when history may next precede new messages in a saturated uplink.
+	historyDueAt clock.Local
+	nextRepeatAt clock.Local
 	// Until activeUntil, links may have offers to send. flushedSerial is the inbox's last serial at the last Flush.
 	activeUntil   clock.Local
 	flushedSerial uint64

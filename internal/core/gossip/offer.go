@@ -188,7 +188,7 @@ func (gossip *Gossip) measureLag(now clock.Local) time.Duration {
 	ages := make([]time.Duration, 1, 2*outboundLinkTarget)
 	for _, neighbor := range gossip.links {
 		if neighbor.isRegular() {
-			ages = append(ages, neighbor.getOfferAge(now)+neighbor.puller.getRequestAge(now))
+			ages = append(ages, max(neighbor.getOfferAge(now)-gossip.getRequestDelay(neighbor), 0)+neighbor.puller.getRequestAge(now))
 		}
 	}
 	slices.Sort(ages)

@@ -15,6 +15,13 @@ import (
 // serveTurnSize is the replies that one link gets before the next link's turn. Shorter turns would take more frames.
 const serveTurnSize = 16
 
+// History consists of accepted tips, and new ones have no deadline yet. So while those and control traffic take over
+// saturatedLoad of the uplink, which admission soon ends, history gets one part in historyShareDivisor first.
+const (
+	saturatedLoad       = 0.7
+	historyShareDivisor = 4
+)
+
 // An honest neighbor spreads its requests over its outbound links. Beyond
 // liveShareFactor times an even share of what this node offers, which is a third
 // with 8 links, and liveAllowanceRate bodies a second, its requests for offers wait, and those for listed messages
@@ -89,18 +96,26 @@ func (gossip *Gossip) serveWaiting(now clock.Local) {
 		return
 	}
 	gossip.nextServeAt = clock.Never
-	for _, serveOne := range [...]func(clock.Local, *link) bool{gossip.servePush, gossip.serveNew, gossip.serveOld} {
-		gossip.takeTurns(func(neighbor *link) bool {
-			count := 0
-			for count < serveTurnSize && gossip.Uplink.HasSpare(now) && neighbor.awaitsUplink() && serveOne(now, neighbor) {
-				count++
-			}
-			return count > 0
-		})
+	if gossip.loads.urgent > saturatedLoad && now >= gossip.historyDueAt {
+		gossip.serveClass(now, gossip.serveOld)
+		gossip.historyDueAt = now.Add(historyShareDivisor * gossip.Uplink.GetQueueDelay(now))
 	}
+	gossip.serveClass(now, gossip.servePush)
+	gossip.serveClass(now, gossip.serveNew)
+	gossip.serveClass(now, gossip.serveOld)
 	if !gossip.Uplink.HasSpare(now) && slices.ContainsFunc(gossip.links, (*link).awaitsUplink) {
 		gossip.scheduleServe(now)
 	}
+}
+
+func (gossip *Gossip) serveClass(now clock.Local, serveOne func(clock.Local, *link) bool) {
+	gossip.takeTurns(func(neighbor *link) bool {
+		count := 0
+		for count < serveTurnSize && gossip.Uplink.HasSpare(now) && neighbor.awaitsUplink() && serveOne(now, neighbor) {
+			count++
+		}
+		return count > 0
+	})
 }
 
 func (neighbor *link) awaitsUplink() bool {

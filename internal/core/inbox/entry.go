@@ -36,9 +36,11 @@ type Entry struct {
 	predecessor message.ShortID
 	// addedHeadCount is pool.headCount at AddedAt.
 	addedHeadCount uint32
-	state          entryState
-	isDelivered    bool
-	isRenewed      bool
+	// PayloadSize is 0 for an entry from before a restart.
+	PayloadSize uint16
+	state       entryState
+	isDelivered bool
+	isRenewed   bool
 	// isReplay is the result of isRationedReplay at its arrival.
 	isReplay bool
 	// isRestored: a restart or a new epoch has returned it to the pool.
@@ -56,6 +58,7 @@ func (entry *Entry) IsOffered() bool { return entry.state != entryDropped }
 
 func (inbox *Inbox) newEntry(body *message.Message, state entryState) *Entry {
 	entry := &Entry{Fingerprint: body.Fingerprint(), Token: chain.GetTokenPrefix(body), body: body, state: state, isRenewed: body.Form() == message.FormRenewed}
+	entry.PayloadSize = uint16(len(body.Payload()))
 	if body.HasPredecessor() {
 		entry.predecessor = inbox.getShortID(body.PredecessorID())
 	}

@@ -50,7 +50,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		ReachableShare: node.prober.GetReachableShare(), TimeConfirmedAt: node.prober.GetTimeConfirmedAt(),
 		HasMajority: node.prober.HasMajority(), IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
-		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetSubmissionProbability(),
+		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability(),
 		PendingCount: node.outbox.CountPending(), Delays: node.prober.GetDelays(), Counters: node.counters,
 	}
 	status.IsActivationUnconfirmed = node.isActivationUnconfirmed

@@ -134,14 +134,15 @@ func TestSteadyOverloadDoesNotDelayAnAdmittedBroadcast(t *testing.T) {
 	}
 }
 
-func TestSlowedBroadcastDoesNotBlockALaterOne(t *testing.T) {
+func TestSlowedRetryDoesNotBlockALaterBroadcast(t *testing.T) {
 	f := newFixture(t)
+	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 1, RetrySpread: 1e9})
 	slowed := f.submit("")
-	f.SetConditions(outbox.Conditions{BurstSize: 1, AdmissionProbability: 1e-9, SubmissionProbability: 1})
+	f.runUntil(20)
 	later := f.submit("")
-	f.runUntil(3)
-	f.assertAttempts(slowed)
-	f.assertAttempts(later, 1)
+	f.runUntil(23)
+	f.assertAttempts(slowed, 1)
+	f.assertAttempts(later, 21)
 }
 
 func TestBacklogPostponesARetry(t *testing.T) {

@@ -173,7 +173,7 @@ func (outbox *Outbox) checkCapacity(now clock.Network, channel Channel, submissi
 		reason = "the network is rationing broadcasts, and public channels pause meanwhile"
 	case needsToken && !outbox.hasSpareToken():
 		reason = "the network is rationing broadcasts, and this node has no rate-limit token left"
-	case outbox.random.Float64() >= max(conditions.AdmissionProbability, conditions.SubmissionProbability):
+	case outbox.random.Float64() >= conditions.AdmissionProbability:
 		reason = "the network is at its maximum broadcast rate"
 	case channel.IsPublic && !outbox.feedLimiter.hasQueueRoom(outbox.countDuePublic()):
 		reason = "the network was rationing broadcasts, and public channels resume at a limited rate"

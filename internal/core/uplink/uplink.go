@@ -60,6 +60,9 @@ func NewBudget(mbitPerSecond float64) *Budget {
 	return &Budget{nanosecondsPerByte: 8000 / mbitPerSecond}
 }
 
+// GetByteRate returns the rate in bytes per second.
+func (budget *Budget) GetByteRate() float64 { return 1e9 / budget.nanosecondsPerByte }
+
 // GetDuration returns the transmission time of size bytes.
 func (budget *Budget) GetDuration(size int) time.Duration {
 	return time.Duration(float64(size) * budget.nanosecondsPerByte)

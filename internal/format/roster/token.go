@@ -62,6 +62,21 @@ func (roster *Roster) GetTokenIssueRate() uint32 {
 	return min(roster.Parameters.TokenIssueRate, 2*roster.Parameters.MaxBroadcastRate)
 }
 
+// From minDiscountedRate on, max_broadcast_rate counts tips by their size, down to 40% of the largest. A lower
+// setting protects what each tip costs whatever its size, such as the offers and listings in a download budget.
+const (
+	minDiscountedRate       = 500
+	smallTipDiscountPercent = 60
+)
+
+// GetSmallTipDiscountPercent returns how much less than the largest tip a small one counts toward MaxBroadcastRate.
+func (parameters Parameters) GetSmallTipDiscountPercent() int {
+	if parameters.MaxBroadcastRate < minDiscountedRate {
+		return 0
+	}
+	return smallTipDiscountPercent
+}
+
 // GetTokenThresholdRate returns the messages per second above which the chain requires tokens, or 0 if it does not decide that.
 func (roster *Roster) GetTokenThresholdRate() uint32 {
 	if !roster.HasTokens() || roster.Parameters.TokenThresholdPercent == 0 {
