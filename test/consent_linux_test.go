@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"treecast/client"
@@ -104,6 +105,11 @@ func TestInboxAsksForConsentToEachMessage(t *testing.T) {
 	}
 	f.activateControl("#send")
 	waitForDialog()
+	runAction(f.browser, chromedp.EmulateViewport(360, 640))
+	if evaluateScript[bool](f.browser, `(({ scrollWidth, clientWidth }) => scrollWidth > clientWidth)(document.getElementById('consent-dialog'))`) {
+		t.Error("the dialog overflows at a phone's width")
+	}
+	runAction(f.browser, chromedp.EmulateViewport(1200, 900))
 	f.activateControl("#give-consent")
 	f.waitForText("#outcomes", "Accepted.")
 
