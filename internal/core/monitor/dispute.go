@@ -17,8 +17,6 @@ const (
 	// An ordinary debt is at most debtDeviations Poisson deviations plus debtSlack above the median.
 	debtDeviations = 2
 	debtSlack      = 2
-	// maxMedianSampleSize bounds the time for sorting the debts.
-	maxMedianSampleSize = 4096
 	// maxDisputeCount bounds the disputes of one relay in one role.
 	maxDisputeCount = 24
 	// minExpectedLoss is the share of its probes that a relay may lose however few the others
@@ -125,12 +123,13 @@ func (monitor *Monitor) updateBaselines(now clock.Local) {
 	elapsed := float64(now.Sub(monitor.baselinesUpdatedAt))
 	monitor.usualLossScore += (-math.Log(max(1-monitor.hops.getSuccess(), minUsualLoss)) - monitor.usualLossScore) * min(elapsed/float64(usualLossDuration), 1)
 	decay := math.Exp2(-elapsed / float64(debtHalfLife))
-	debts, stride := []float64{0}, monitor.Roster.RelayCount()/maxMedianSampleSize+1
-	for rank := range monitor.Roster.RelayCount() {
-		relay := monitor.Roster.Relay(rank)
-		record := &monitor.standings[relay]
-		if record.debt *= decay; (stride == 1 || monitor.random.IntN(stride) == 0) && monitor.isInPools(now, relay) {
-			debts = append(debts, record.debt)
+	for index := range monitor.standings {
+		monitor.standings[index].debt *= decay
+	}
+	debts := []float64{0}
+	for relay := range monitor.sampleRelays {
+		if monitor.isInPools(now, relay) {
+			debts = append(debts, monitor.standings[relay].debt)
 		}
 	}
 	slices.Sort(debts)

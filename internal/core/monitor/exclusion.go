@@ -132,13 +132,13 @@ func (monitor *Monitor) reviewExclusion(record *standing) {
 // excuseOutage takes an offline relay. The losses since its last packet cost no party anything, and
 // an exclusion since then has no term. It must still pass probes to return.
 func (monitor *Monitor) excuseOutage(relay roster.Index) {
-	record := &monitor.standings[relay]
-	if record.isExcluded && record.excludedAt > record.heardAt {
+	record, heardAt := &monitor.standings[relay], monitor.liveness[relay].heardAt
+	if record.isExcluded && record.excludedAt > heardAt {
 		record.term, record.cause = 0, evidence{class: anyClass}
 	}
 	for own := range roleCount {
 		for _, lost := range record.histories[own].disputes {
-			if lost.lostAt > record.heardAt && !lost.ends[own].isCleared {
+			if lost.lostAt > heardAt && !lost.ends[own].isCleared {
 				monitor.cancelDispute(lost)
 			}
 		}

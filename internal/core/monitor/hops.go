@@ -9,6 +9,9 @@ import (
 
 const (
 	hopHalfLife = time.Second
+	// The onset of a loss shows first in the hops that are judged within maxOnsetAge of their slot's end.
+	onsetHalfLife = 150 * time.Millisecond
+	maxOnsetAge   = 600 * time.Millisecond
 	// An average decays no further than to its minimum number of hops. minRecentHopCount
 	// suffices to detect a fall below alertHopSuccess. minSteadyHopCount also resolves the
 	// loss of about 1% at which a burst gets a second attempt. From about 10,000 relays on,
@@ -22,8 +25,8 @@ const (
 type hopEstimator struct{ recent, steady hopAverage }
 
 func (estimator *hopEstimator) record(now clock.Local, hasSurvived bool) {
-	estimator.recent.record(now, hasSurvived, minRecentHopCount)
-	estimator.steady.record(now, hasSurvived, minSteadyHopCount)
+	estimator.recent.record(now, hasSurvived, minRecentHopCount, hopHalfLife)
+	estimator.steady.record(now, hasSurvived, minSteadyHopCount, hopHalfLife)
 	if estimator.recent.getSuccess() < alertHopSuccess {
 		estimator.steady = estimator.recent
 	}
@@ -37,9 +40,9 @@ type hopAverage struct {
 	hopCount, lossCount float64
 }
 
-func (average *hopAverage) record(now clock.Local, hasSurvived bool, minHopCount float64) {
+func (average *hopAverage) record(now clock.Local, hasSurvived bool, minHopCount float64, halfLife time.Duration) {
 	if now > average.updatedAt && average.hopCount > minHopCount {
-		decay := max(math.Exp2(-float64(now.Sub(average.updatedAt))/float64(hopHalfLife)), minHopCount/average.hopCount)
+		decay := max(math.Exp2(-float64(now.Sub(average.updatedAt))/float64(halfLife)), minHopCount/average.hopCount)
 		average.hopCount, average.lossCount = average.hopCount*decay, average.lossCount*decay
 	}
 	average.updatedAt = now

@@ -34,27 +34,35 @@ const (
 // orderProbes orders the probes of the time elapsed. Members that are not relays get no
 // orders: no probe would judge them, so they could frame relays at no cost.
 func (monitor *Monitor) orderProbes(now clock.Instant, elapsed time.Duration) {
-	round := monitor.schedule.GetRound(now.Network.Add(monitor.getTransitTimeout(now.Network))) + 1
+	earliestStart := now.Network.Add(monitor.getTransitTimeout(now.Network))
+	round := monitor.schedule.GetRound(earliestStart) + 1
 	if !monitor.hasIssued && monitor.inherited == nil || !monitor.Availability.HasTrees(monitor.schedule.GetRoundStart(round), round) {
 		return
 	}
 	relayCount, remainingRate := float64(monitor.Roster.RelayCount()), float64(availability.MaxMonitorPacketRate)
-	drawProbeCount := func(ratePerRelay float64) int {
+	drawProbeCount := func(ratePerRelay float64, duration time.Duration) int {
 		rate := min(ratePerRelay*relayCount, remainingRate)
 		remainingRate -= rate
-		return int(rate*elapsed.Seconds() + monitor.random.Float64())
+		return int(rate*duration.Seconds() + monitor.random.Float64())
 	}
-	for range drawProbeCount(calmProbeRate) {
+	for range drawProbeCount(calmProbeRate, elapsed) {
 		monitor.orderProbe(now, round, monitor.Roster.Parameters.Fanout.LayerCount(), 1)
 	}
-	for range drawProbeCount(monitor.getAlertProbeRate()) {
+	alertRate := monitor.getAlertProbeRate()
+	if alertRate == 0 {
+		monitor.alertArrears = earliestStart.Sub(monitor.schedule.GetRoundStart(round - 1))
+		return
+	}
+	repaid := min(monitor.alertArrears, elapsed)
+	monitor.alertArrears -= repaid
+	for range drawProbeCount(alertRate, elapsed+repaid) {
 		monitor.orderProbe(now, round, monitor.schedule.SampleCoverDepth(monitor.random), alertDrawCount)
 	}
 }
 
 func (monitor *Monitor) getAlertProbeRate() float64 {
 	switch {
-	case monitor.hops.getSuccess() < severeHopSuccess:
+	case min(monitor.hops.getSuccess(), monitor.onsetHops.getSuccess()) < severeHopSuccess:
 		return 2 * alertProbeRate
 	case monitor.isAlert():
 		return alertProbeRate

@@ -35,14 +35,14 @@ type pace struct {
 // So it never exceeds those of all honest relays. A relay that has not reported counts with fallback.
 func (monitor *Monitor) findSharedDelay(now clock.Local, getDelay func(wire.Delays) time.Duration, fallback time.Duration) time.Duration {
 	members := monitor.Roster
-	delays := make([]time.Duration, 0, members.RelayCount())
-	for rank := range members.RelayCount() {
-		switch relay := members.Relay(rank); {
+	delays := []time.Duration{0}
+	for relay := range monitor.sampleRelays {
+		switch {
 		case monitor.isOffline(now, relay):
-		case monitor.standings[relay].delays.Transit == 0:
+		case monitor.liveness[relay].delays.Transit == 0:
 			delays = append(delays, fallback)
 		default:
-			delays = append(delays, getDelay(monitor.standings[relay].delays))
+			delays = append(delays, getDelay(monitor.liveness[relay].delays))
 		}
 	}
 	slices.Sort(delays)

@@ -94,7 +94,7 @@ func (monitor *Monitor) getOrAddCohort(order *wire.PathOrder) *cohort {
 
 // recordReport marks the probes that a relay has mixed. Only its first report of a duty counts.
 // Reports arrive in any order, so an edge is judged once both of its ends have reported.
-func (monitor *Monitor) recordReport(now clock.Local, from roster.Index, report wire.DutyReport) {
+func (monitor *Monitor) recordReport(now clock.Instant, from roster.Index, report wire.DutyReport) {
 	key := duty{report.Round, from, uint32(report.Layer)}
 	for reported := monitor.awaited[key]; reported != nil; reported = reported.previousInDuty {
 		reported.hasReport = true
@@ -135,7 +135,7 @@ func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete
 		}
 		for _, path := range open.paths {
 			if open.judgedLayerCount < len(path) {
-				monitor.judgeEdge(now.Local, &path[open.judgedLayerCount])
+				monitor.judgeEdge(now, &path[open.judgedLayerCount])
 			}
 		}
 	}
@@ -144,21 +144,24 @@ func (monitor *Monitor) judgeLayers(now clock.Instant, open *cohort) (isComplete
 
 // judgeEdge records, once, whether the probe has reached receiver, if it had reached the sender. A missing
 // report alone is never a loss, so nothing is concluded from the monitor's own outage.
-func (monitor *Monitor) judgeEdge(now clock.Local, receiver *hop) {
+func (monitor *Monitor) judgeEdge(instant clock.Instant, receiver *hop) {
 	sender, next := cmp.Or(receiver.parent, &hop{duty: duty{relay: receiver.emitter}, isConfirmed: true}), cmp.Or(receiver.child, receiver)
 	hasArrived := receiver.isConfirmed || next.isConfirmed
 	if receiver.isJudged || !hasArrived && (!sender.isConfirmed || !receiver.hasReport && !next.hasReport) {
 		return
 	}
 	receiver.isJudged = true
-	class := receiver.getClass()
+	now, class, slot := instant.Local, receiver.getClass(), monitor.schedule.GetSlot(receiver.round, int(receiver.layer))
 	if monitor.isInPools(now, sender.relay) && monitor.isInPools(now, receiver.relay) {
 		monitor.hops.record(now, hasArrived)
-		monitor.classHops[class].record(now, hasArrived, minRecentHopCount)
+		if instant.Network.Sub(slot.End) < maxOnsetAge {
+			monitor.onsetHops.record(now, hasArrived, minRecentHopCount, onsetHalfLife)
+		}
+		monitor.classHops[class].record(now, hasArrived, minRecentHopCount, hopHalfLife)
 	}
 	if !hasArrived {
 		if !sender.isOnProbation && !receiver.isOnProbation {
-			monitor.recordDispute(now, monitor.schedule.GetSlot(receiver.round, int(receiver.layer)).Start, receiver.emitter, [roleCount]roster.Index{sender.relay, receiver.relay}, class)
+			monitor.recordDispute(now, slot.Start, receiver.emitter, [roleCount]roster.Index{sender.relay, receiver.relay}, class)
 		}
 		return
 	}

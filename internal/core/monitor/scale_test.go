@@ -41,7 +41,7 @@ func isMockOffline(relay roster.Index) bool { return relay%10 == 1 }
 func isMockDropper(relay roster.Index) bool { return relay%10 >= 8 }
 
 func newMockRelays(tb testing.TB, relayCount int, seed byte) *mockRelays {
-	network := rostertest.NewNetwork(tb, relayCount, func(p *roster.Parameters, members []roster.Member) { p.UseDecoys(); members[0].IsDirectory = true })
+	network := rostertest.NewNetwork(tb, relayCount, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true })
 	mock := &mockRelays{
 		Config:    monitor.Config{Roster: network.Roster, Random: rand.NewChaCha8([32]byte{seed}), Output: &wire.Output{}},
 		timetable: schedule.NewTimetable(network.Roster.Parameters), random: rand.New(rand.NewPCG(uint64(seed), 1)),
@@ -139,7 +139,7 @@ func (mock *mockRelays) getAvoidedShares() (droppers, working float64) {
 
 // BenchmarkTurn reports when senders avoid 50, 90 and 99% of the relays that begin to drop, and the monitor's load meanwhile.
 func BenchmarkTurn(b *testing.B) {
-	const calmDuration, turnDuration, sampleInterval = 30 * time.Second, 30 * time.Second, 250 * time.Millisecond
+	const calmDuration, turnDuration, sampleInterval = 30 * time.Second, 40 * time.Second, 250 * time.Millisecond
 	for _, relayCount := range []int{1000, 10_000, 50_000, 200_000} {
 		b.Run(fmt.Sprint(relayCount), func(b *testing.B) {
 			mock := newMockRelays(b, relayCount, 1)

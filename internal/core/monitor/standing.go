@@ -22,7 +22,7 @@ const (
 
 // standing is what the monitor knows of one member.
 type standing struct {
-	liveness
+	isPortClosed bool
 	// orderedRound is the round of its latest order.
 	orderedRound uint64
 	// debt counts the lost probes to which it was a party.
