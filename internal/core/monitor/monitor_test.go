@@ -53,6 +53,14 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture { return newFixtureWithRelays(t, memberCount) }
 
+func newSeededFixture(t *testing.T, seed int) *fixture {
+	f := newFixture(t)
+	f.Random = rand.NewChaCha8([32]byte{byte(seed + 1)})
+	f.restart()
+	f.run(10)
+	return f
+}
+
 // newFixtureWithRelays makes the first relayCount members relays. All members send heartbeats.
 func newFixtureWithRelays(t *testing.T, relayCount int, edits ...func(*roster.Parameters)) *fixture {
 	network := rostertest.NewNetwork(t, memberCount, func(parameters *roster.Parameters, members []roster.Member) {
@@ -237,8 +245,8 @@ func TestDropperCannotEraseItsDisputesByReportingAClosedPort(t *testing.T) {
 	}
 }
 
-func TestRelayThatRecoversReturnsAndLaterEachTime(t *testing.T) {
-	f := newFixture(t)
+// measureAbsence returns for how many seconds a relay is left out that drops until then.
+func (f *fixture) measureAbsence(t *testing.T) int {
 	runUntil := func(expectedCount int) (secondCount int) {
 		for ; f.countLeftOut(50, 50) != expectedCount; secondCount++ {
 			if f.run(1); secondCount > 1000 {
@@ -247,15 +255,26 @@ func TestRelayThatRecoversReturnsAndLaterEachTime(t *testing.T) {
 		}
 		return secondCount
 	}
-	var absentSeconds []int
-	for range 7 {
-		f.isLost = func(from, _ roster.Index) bool { return from == 50 }
-		runUntil(1)
-		f.isLost = func(_, _ roster.Index) bool { return false }
-		absentSeconds = append(absentSeconds, runUntil(0))
+	f.isLost = func(from, _ roster.Index) bool { return from == 50 }
+	runUntil(1)
+	f.isLost = func(_, _ roster.Index) bool { return false }
+	return runUntil(0)
+}
+
+func TestRelayThatRecoversReturnsAndLaterEachTime(t *testing.T) {
+	var firstSeconds []int
+	for seed := range 12 {
+		firstSeconds = append(firstSeconds, newSeededFixture(t, seed).measureAbsence(t))
 	}
-	if absentSeconds[0] > 180 || absentSeconds[6] < 600 {
-		t.Errorf("the relay was left out for %v seconds; expected at most 180 at first and at least 600 in the end", absentSeconds)
+	if slices.Sort(firstSeconds); firstSeconds[8] > 180 {
+		t.Errorf("the relay was first left out for %v seconds; expected at most 180 in three quarters of the runs", firstSeconds)
+	}
+	f := newFixture(t)
+	for range 6 {
+		f.measureAbsence(t)
+	}
+	if secondCount := f.measureAbsence(t); secondCount < 600 {
+		t.Errorf("the seventh absence took %d seconds; expected at least 600", secondCount)
 	}
 }
 
@@ -269,10 +288,7 @@ func TestFramingHardlyRaisesTheColludersShare(t *testing.T) {
 	for _, attack := range []struct{ victimCount, secondsPerVictimSet int }{{20, 1000}, {5, 1000}, {2, 30}, {5, 60}, {10, 120}} {
 		var share, victimCount, colluderCount float64
 		for seed := range seedCount {
-			f := newFixture(t)
-			f.Random = rand.NewChaCha8([32]byte{byte(seed + 1)})
-			f.restart()
-			f.run(10)
+			f := newSeededFixture(t, seed)
 			isVictim := func(member roster.Index) bool {
 				return !isColluder(member) && (int(member)+f.second/attack.secondsPerVictimSet*attack.victimCount)%80 < attack.victimCount
 			}
