@@ -47,6 +47,8 @@ type File interface {
 	Truncate(size int64) error
 	GetSize() (int64, error)
 	SyncData() error
+	// Preallocate reserves the blocks of a range, if the system can, and leaves the size unchanged. Truncate frees them.
+	Preallocate(offset, size int64) error
 }
 
 // OS is the FileSystem of the operating system.

@@ -15,7 +15,7 @@ func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newP
 
 // SyncDirectory implements FileSystem.
 func (OS) SyncDirectory(path string) error {
-	directory, err := os.Open(path)
+	directory, err := openWithoutAccessTime(path, os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}

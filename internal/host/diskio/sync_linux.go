@@ -22,3 +22,7 @@ func (opened osFile) SyncData() error {
 
 // evictCache makes the next read of a synced file go to the device.
 func (opened osFile) evictCache() { _ = unix.Fadvise(int(opened.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
+func (opened osFile) Preallocate(offset, size int64) error {
+	return unix.Fallocate(int(opened.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, size)
+}

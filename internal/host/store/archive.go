@@ -125,7 +125,7 @@ func (log *diskLog) runArchiver(archiver Archiver, first, end inbox.Position) {
 	defer log.archive.mutex.Unlock()
 	log.archive.archivedEnd, log.archive.isArchiving = end, false
 	log.archive.hidden = append(log.archive.hidden, hidden...)
-	log.maintenanceSignal.send()
+	log.urgentMaintenanceSignal.send()
 }
 
 // takeHidden returns the Archiver's hidden positions before end, once.

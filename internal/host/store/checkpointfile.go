@@ -28,6 +28,8 @@ type syncState uint8
 const (
 	fileSynced syncState = iota
 	fileUnsynced
+	// fileUnlisted: its directory entry is not synced either.
+	fileUnlisted
 	// fileSyncFailed: it must be written again, because its pages may look clean and yet not be on the disk.
 	fileSyncFailed
 )
@@ -67,7 +69,7 @@ func (log *diskLog) loadCheckpointRanges() error {
 		for missing := log.root.checkpointRanges.FindMissing(first); missing.First < span.End; missing = log.root.checkpointRanges.FindMissing(missing.End) {
 			log.loadLocators(found, missing.Intersect(span))
 			if state.written.CountWithin(missing.Intersect(span)) > 0 { // An earlier process may not have synced them.
-				state.files[found] = fileUnsynced
+				state.files[found] = fileUnlisted
 			}
 		}
 	}
@@ -75,14 +77,21 @@ func (log *diskLog) loadCheckpointRanges() error {
 	return err
 }
 
+// readLocators returns zero for what it cannot read, which is fetched again.
+func (log *diskLog) readLocators(source checkpointFile, span chain.Range) []uint64 {
+	data, locators := make([]byte, span.Count()*locatorSize), make([]uint64, span.Count())
+	_ = diskio.ReadRange(log.files.FileSystem, log.getPath(source.getName()), source.getLocatorOffset(span.First), data)
+	for index := range locators {
+		locators[index] = byteOrder.Uint64(data[index*locatorSize:])
+	}
+	return locators
+}
+
 // loadLocators leaves those positions of span in written that have a locator.
 func (log *diskLog) loadLocators(source checkpointFile, span chain.Range) {
-	locators := make([]byte, span.Count()*locatorSize)
-	// What cannot be read is zero, and is fetched again.
-	_ = diskio.ReadRange(log.files.FileSystem, log.getPath(source.getName()), source.getLocatorOffset(span.First), locators)
 	log.checkpoints.written.Remove(span)
-	for position := span.First; position < span.End; position, locators = position+1, locators[locatorSize:] {
-		if byteOrder.Uint64(locators) != 0 {
+	for index, locator := range log.readLocators(source, span) {
+		if position := span.First + chain.Position(index); locator != 0 {
 			log.checkpoints.written.Add(chain.Range{First: position, End: position + 1})
 		}
 	}
@@ -144,6 +153,7 @@ func (log *diskLog) appendCheckpoint(target checkpointFile, checkpoint *chain.Ch
 	log.checkpoints.files[target] = max(log.checkpoints.files[target], fileUnsynced)
 	offset, err := opened.GetSize()
 	if firstOffset := target.getLocatorOffset(target.getPositions().End); err == nil && (offset < firstOffset || offset > maxCheckpointFileSize) {
+		log.checkpoints.files[target] = max(log.checkpoints.files[target], fileUnlisted) // It may be new.
 		if offset, err = firstOffset, opened.Truncate(0); err == nil {
 			_, err = opened.WriteAt(diskformat.AppendHeader(nil, checkpointFormat), 0)
 		}
@@ -178,9 +188,12 @@ func (log *diskLog) syncCheckpoints() (chain.RangeSet, error) {
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	state.synced = slices.Clone(state.written)
+	synced := slices.Clone(state.written)
 	for _, replacement := range state.unwritten {
-		state.synced.Remove(replacement.Listed)
+		synced.Remove(replacement.Listed)
+	}
+	for _, span := range synced {
+		state.synced.Add(span)
 	}
 	return slices.Clone(state.written), nil
 }
@@ -193,7 +206,10 @@ func (log *diskLog) syncCheckpointFile(target checkpointFile, state syncState) e
 	if state == fileSyncFailed {
 		err = log.rewriteCheckpointFile(target, true)
 	}
-	return errors.Join(err, opened.SyncData(), opened.Close(), log.files.SyncDirectory(log.directory))
+	if err = errors.Join(err, opened.SyncData(), opened.Close()); err != nil || state == fileUnsynced {
+		return err
+	}
+	return log.files.SyncDirectory(log.directory)
 }
 
 // rewriteCheckpointFile overwrites the bad pages with zeros, because the system must read a page before it can write a

@@ -10,8 +10,12 @@ import (
 // maxUnwrittenCheckpointSize bounds memory while the disk fails. It holds over 6 minutes of 200 messages a second.
 const maxUnwrittenCheckpointSize = 8 << 20
 
+// maxNoteCandidateCount covers the checkpoints that await their replication.
+const maxNoteCandidateCount = 32
+
 // checkpointStore is the state of the log's follower.Store. The maintenance goroutine moves
 // the checkpoints to files (checkpointfile.go), and memory does not grow with their number.
+// Those that a relay must sync become notes of the next commit. If that has no entry, their files are synced instead.
 type checkpointStore struct {
 	// These belong to the core's goroutine.
 	reads    readCache[checkpointQuery, *chain.Checkpoint]
@@ -28,9 +32,13 @@ type checkpointStore struct {
 	mutex         sync.Mutex
 	unwritten     []*chain.Checkpoint
 	unwrittenSize int
-	// synced has the positions whose latest checkpoint is durable. isSyncRequested stays set until maintenance takes it.
-	synced          chain.RangeSet
-	isSyncRequested bool
+	// synced has the positions whose latest checkpoint is durable.
+	synced chain.RangeSet
+	// noteCandidates are the latest checkpoints that have replaced none, and that none has replaced.
+	noteCandidates []*chain.Checkpoint
+	// requested has the positions that the next commit is to make durable. If it cannot, it sets isFileSyncRequested for maintenance.
+	requested           chain.RangeSet
+	isFileSyncRequested bool
 	// floor is the argument of DropCheckpointsBefore, until maintenance takes it.
 	floor chain.Position
 }
@@ -42,15 +50,19 @@ type checkpointQuery struct {
 
 func (log *diskLog) PutCheckpoint(checkpoint *chain.Checkpoint) {
 	state := &log.checkpoints
-	if state.known.CountWithin(checkpoint.Listed) > 0 {
-		state.generation, state.lastRead = state.generation+1, nil
-	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	isReplacement := state.known.CountWithin(checkpoint.Listed) > 0
+	if isReplacement {
+		state.generation, state.lastRead, state.noteCandidates = state.generation+1, nil, nil
+	}
 	if state.synced.Remove(checkpoint.Listed); state.unwrittenSize < maxUnwrittenCheckpointSize {
 		state.known.Add(checkpoint.Listed)
 		state.unwritten = append(state.unwritten, checkpoint)
 		state.unwrittenSize += len(checkpoint.Bytes())
+		if !isReplacement && len(checkpoint.Bytes()) <= maxNoteBodySize {
+			state.noteCandidates = append(state.noteCandidates[max(len(state.noteCandidates)+1-maxNoteCandidateCount, 0):], checkpoint)
+		}
 		log.maintenanceSignal.send()
 	}
 }
@@ -59,20 +71,57 @@ func (log *diskLog) SyncCheckpoints(span chain.Range) bool {
 	state := &log.checkpoints
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if state.synced.CountWithin(span) == span.Count() {
+	if state.isSyncedLocked(span) {
 		return true
 	}
-	state.isSyncRequested = true
-	log.maintenanceSignal.send()
+	state.requested.Add(span)
+	log.commitSignal.send()
 	return false
+}
+
+// takeRequest returns the positions for finishRequest, and the checkpoints that are to become notes.
+func (state *checkpointStore) takeRequest() (requested chain.RangeSet, noted []*chain.Checkpoint) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	requested, state.requested = state.requested, nil
+	for _, candidate := range state.noteCandidates {
+		if requested.CountWithin(candidate.Listed) > 0 && !state.isSyncedLocked(candidate.Listed) {
+			noted = append(noted, candidate)
+		}
+	}
+	return requested, noted
+}
+
+// recordNotes follows their sync.
+func (state *checkpointStore) recordNotes(noted []*chain.Checkpoint) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	for _, checkpoint := range noted {
+		if slices.Contains(state.noteCandidates, checkpoint) {
+			state.synced.Add(checkpoint.Listed)
+		}
+	}
+}
+
+// finishRequest reports whether maintenance must sync the files, because the notes do not cover requested.
+func (state *checkpointStore) finishRequest(requested chain.RangeSet) (needsFileSync bool) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	needsFileSync = slices.ContainsFunc(requested, func(span chain.Range) bool { return !state.isSyncedLocked(span) })
+	state.isFileSyncRequested = state.isFileSyncRequested || needsFileSync
+	return needsFileSync
+}
+
+func (state *checkpointStore) isSyncedLocked(span chain.Range) bool {
+	return state.synced.CountWithin(span) == span.Count()
 }
 
 // flushCheckpoints writes the checkpoints, and syncs them if the core has asked for that. The core repeats its request after a failure.
 func (log *diskLog) flushCheckpoints() (err error) {
 	state := &log.checkpoints
 	state.mutex.Lock()
-	isSyncRequested := state.isSyncRequested
-	state.isSyncRequested = false
+	isSyncRequested := state.isFileSyncRequested
+	state.isFileSyncRequested = false
 	state.mutex.Unlock()
 	if !isSyncRequested {
 		return log.writeCheckpoints()
@@ -115,5 +164,6 @@ func (log *diskLog) DropCheckpointsBefore(floor chain.Position) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.floor = floor
+	state.synced.Remove(chain.Range{End: floor})
 	log.maintenanceSignal.send()
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/host/diskformat"
 	"treecast/internal/host/diskio"
 )
@@ -14,8 +15,8 @@ const (
 	// largeBatchSize of unsynced entries starts a commit before the commit
 	// interval has passed, which bounds memory while the node catches up.
 	largeBatchSize = 3 * ioBufferSize / 4
-	// writeBufferSize is small enough to stay in the processor's cache.
-	writeBufferSize = 128 << 10
+	// indexSyncDelay is the time after a commit at which the index is synced, unless a later commit's notes have taken its place.
+	indexSyncDelay = time.Second
 	// retryInterval is the pause after a failed write.
 	retryInterval = time.Second
 	// commitTimeout is the time after which a commit that has synced nothing counts as failing.
@@ -24,41 +25,46 @@ const (
 
 var errCommitTimeout = fmt.Errorf("write the inbox: the disk has not completed a write for %v", commitTimeout)
 
-// segmentWriter holds the open files of the last segment.
-type segmentWriter struct {
-	segment        segment
-	records, index diskio.File
-	creationTime   time.Time
-}
-
-// truncateUnsynced frees the space of a failed write. The index comes first, because its entries prove records.
-func (writer *segmentWriter) truncateUnsynced() error {
-	if err := errors.Join(writer.index.Truncate(writer.segment.getIndexOffset(writer.segment.getEnd())), writer.index.SyncData()); err != nil {
-		return err
-	}
-	return writer.records.Truncate(writer.segment.Size)
-}
-
 // runCommits commits at once after a quiet period, and otherwise once per interval.
 func (log *diskLog) runCommits() {
+	var indexSyncDue <-chan time.Time
 	for {
 		select {
 		case <-log.stopped:
 			return
+		case <-indexSyncDue:
+			log.finishCommits()
+			continue
 		case <-log.commitSignal:
 		}
-		pause, interruption := time.After(log.options.CommitInterval), log.largeBatchSignal
+		previousEnd, pauseEnd, interruption := log.SyncedEnd(), time.Now().Add(log.options.CommitInterval), log.largeBatchSignal
 		if err := log.commit(); err != nil {
-			pause, interruption = time.After(retryInterval), nil
+			pauseEnd, interruption = time.Now().Add(retryInterval), nil
 			log.commitSignal.send()
+		} else if log.SyncedEnd() == previousEnd { // It has only passed on a request to sync checkpoints.
+			continue
 		}
+		indexSyncDue = time.After(indexSyncDelay)
 		select {
 		case <-log.stopped:
 			return
 		case <-interruption:
-		case <-pause:
+		case <-time.After(time.Until(pauseEnd)):
 		}
 	}
+}
+
+// finishCommits counts as a commit, because the next one waits for it.
+func (log *diskLog) finishCommits() {
+	log.restartCommitTimeout()
+	log.writerMutex.Lock()
+	defer log.writerMutex.Unlock()
+	if log.writer != nil {
+		log.writer.syncIndexAndTrim()
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.commitStartTime = time.Time{}
 }
 
 // commit makes every entry durable that was appended before the call.
@@ -77,11 +83,12 @@ func (log *diskLog) commit() error {
 	}
 	log.mutex.Unlock()
 
+	requested, noted := log.checkpoints.takeRequest()
 	var err error
 	for maxCount := len(batch); len(batch) > 0 && err == nil; maxCount = min(maxCount, len(batch)) {
 		var count int
-		count, err = log.writeReservedBatch(batch[:maxCount])
-		batch = batch[count:]
+		count, err = log.writeReservedBatch(batch[:maxCount], noted)
+		batch, noted = batch[count:], nil
 		// Retention can free only what is synced, so a full disk gets as much as fits.
 		if diskio.IsDiskFull(err) && (log.writer == nil || log.writer.truncateUnsynced() == nil) && maxCount > 1 {
 			maxCount, err = maxCount/2, nil
@@ -90,8 +97,8 @@ func (log *diskLog) commit() error {
 	if err != nil {
 		err = fmt.Errorf("write the inbox: %w", err)
 	}
-	if log.setFailure(&log.commitErr, err); diskio.IsDiskFull(err) {
-		log.maintenanceSignal.send()
+	if log.setFailure(&log.commitErr, err); log.checkpoints.finishRequest(requested) || diskio.IsDiskFull(err) {
+		log.urgentMaintenanceSignal.send()
 	}
 
 	log.mutex.Lock()
@@ -129,12 +136,19 @@ func (log *diskLog) getCommitErrorLocked() error {
 	return log.commitErr
 }
 
-// writeBatch syncs as many entries as fit into the last segment and returns their
-// count. After a failure, the next call writes the same bytes to the same offsets
+// writeBatch stores as many entries as fit into the last segment, and the checkpoints noted, with one sync. It returns
+// the entries' count. After a failure, the next call writes from the same offset
 // again: a failed sync may leave pages that look clean but are not on the disk.
-func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
+func (log *diskLog) writeBatch(batch []logEntry, noted []*chain.Checkpoint) (int, error) {
+	if log.writer != nil && log.writer.hasStaleIndex {
+		if err := log.writer.truncateUnsynced(); err != nil {
+			return 0, err
+		}
+	}
 	if log.writer != nil && (log.isSegmentFull(log.writer.segment) || log.isWriterOld()) {
 		log.sealSegment()
+		log.restartCommitTimeout()
+		log.urgentMaintenanceSignal.send() // Retention must keep up with a catch-up.
 	}
 	if log.writer == nil {
 		if err := log.startSegment(); err != nil {
@@ -145,43 +159,19 @@ func (log *diskLog) writeBatch(batch []logEntry) (int, error) {
 		return 0, err
 	}
 	updated := log.writer.segment
-	first, offset, output := updated.getEnd(), updated.Size, log.writeBuffer[:0]
-	if updated.Count == 0 {
-		offset, output = 0, byteOrder.AppendUint32(diskformat.AppendHeader(output, segmentFormat), updated.Seed)
-	}
-	index := make([]indexEntry, 0, len(batch))
-	for _, entry := range batch {
-		if len(output)+maxRecordSize > writeBufferSize {
-			if _, err := log.writer.records.WriteAt(output, offset); err != nil {
-				return 0, err
-			}
-			offset, output = updated.Size, output[:0]
-		}
-		start := len(output)
-		output = record{entry, updated.getEnd(), first}.appendTo(output, updated.Seed)
-		index = append(index, newIndexEntry(entry, updated.Size, len(output)-start))
-		updated.Count++
-		updated.AmendmentSize += entry.getAmendmentSize()
-		updated.Size, updated.LastAppendTime = offset+int64(len(output)), entry.appendTime
-		if log.isSegmentFull(updated) {
+	for index, entry := range batch {
+		if updated.Count, updated.Size = updated.Count+1, updated.Size+entry.getRecordSize(); log.isSegmentFull(updated) {
+			batch = batch[:index+1]
 			break
 		}
 	}
-	log.writeBuffer = output
-	if err := diskio.WriteAndSync(log.writer.records, output, offset); err != nil {
+	log.writer.preallocate(updated.Size-log.writer.segment.Size, log.options.segmentSize)
+	if err := log.writer.appendBatch(batch, noted, &log.writeBuffer); err != nil {
 		return 0, err
 	}
-	if err := updated.writeIndex(log.writer.index, first, index); err != nil {
-		return 0, err
-	}
-	log.restartCommitTimeout()
-	// Only a synced index entry proves to recovery that a damaged last record is not a torn one.
-	if err := log.writer.index.SyncData(); err != nil {
-		return 0, err
-	}
-	log.writer.segment = updated
-	log.publishBatch(updated, batch[:len(index)])
-	return len(index), nil
+	log.checkpoints.recordNotes(noted)
+	log.publishBatch(log.writer.segment, batch)
+	return len(batch), nil
 }
 
 func (log *diskLog) isSegmentFull(listed segment) bool {
@@ -263,6 +253,7 @@ func (log *diskLog) sealSegment() {
 	if log.writer == nil {
 		return
 	}
+	log.writer.syncIndexAndTrim()
 	diskio.CloseQuietly(log.writer.index)
 	diskio.CloseQuietly(log.writer.records)
 	log.writer = nil

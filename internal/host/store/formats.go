@@ -11,7 +11,7 @@ var byteOrder = binary.BigEndian
 // The kinds of files.
 var (
 	manifestFormat   = diskformat.Format{Magic: "TCmanif\n", Version: 4}
-	segmentFormat    = diskformat.Format{Magic: "TCsegmt\n", Version: 1}
+	segmentFormat    = diskformat.Format{Magic: "TCsegmt\n", Version: 2}
 	indexFormat      = diskformat.Format{Magic: "TCindex\n", Version: 1}
 	keyFileFormat    = diskformat.Format{Magic: "TCkeyfl\n", Version: 2}
 	checkpointFormat = diskformat.Format{Magic: "TCchkpt\n", Version: 1}

@@ -91,7 +91,7 @@ func (log *diskLog) updateKeyFilters() {
 	}
 	if earlier != nil {
 		if earlier.buildFilter(earlierFilterDensity); !earlier.needsFilter(earlierFilterDensity) {
-			log.maintenanceSignal.send()
+			log.urgentMaintenanceSignal.send()
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (log *diskLog) searchKeyFile(opened *keyFile, short message.ShortID) (looku
 	if found.isLogged || opened.isIntact() {
 		return found, readErr
 	}
-	log.maintenanceSignal.send()
+	log.urgentMaintenanceSignal.send()
 	entries, err := log.rebuildKeys(opened)
 	if i, isFound := slices.BinarySearchFunc(entries, keyEntry{short: short}, compareKeyEntries); isFound {
 		return lookup{entries[i].position, true}, nil

@@ -32,9 +32,11 @@ type diskLog struct {
 
 	checkpoints checkpointStore
 
-	commitSignal, largeBatchSignal, maintenanceSignal signal
-	stopped                                           chan struct{}
-	goroutines                                        sync.WaitGroup
+	commitSignal, largeBatchSignal signal
+	// urgentMaintenanceSignal does not wait for the maintenanceInterval.
+	maintenanceSignal, urgentMaintenanceSignal signal
+	stopped                                    chan struct{}
+	goroutines                                 sync.WaitGroup
 	// lastReportedSegment is 1 + the first position of the segment whose damage
 	// was logged last.
 	lastReportedSegment atomic.Uint64
@@ -260,6 +262,6 @@ func (log *diskLog) ForgetHoursBefore(hour message.Hour) {
 	defer log.mutex.Unlock()
 	if hour > log.root.FirstKeptHour {
 		log.root.FirstKeptHour, log.root.FirstIndexedHour = hour, max(log.root.FirstIndexedHour, hour)
-		log.maintenanceSignal.send()
+		log.urgentMaintenanceSignal.send()
 	}
 }

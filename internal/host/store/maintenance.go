@@ -16,6 +16,9 @@ import (
 // retentionGranularity is the least number of segments into which RetentionSize and RetentionAge are divided.
 const retentionGranularity = 16
 
+// maintenanceInterval is the least time between two passes that nothing awaits. Each commit and checkpoint would cause one.
+const maintenanceInterval = time.Second
+
 // runMaintenance does all the writing that commits must not wait for.
 func (log *diskLog) runMaintenance() {
 	defer log.saveHistory()
@@ -25,21 +28,40 @@ func (log *diskLog) runMaintenance() {
 		if !diskio.IsDiskFull(err) {
 			log.saveHistory()
 		}
-		delay, interruption := retryInterval, signal(nil)
 		if log.hasDeferredRemoval {
 			log.hasDeferredRemoval = false
-			log.maintenanceSignal.send()
+			log.urgentMaintenanceSignal.send()
 		}
-		if err == nil {
-			delay, interruption = log.getProgressDelay(), log.maintenanceSignal
-		}
-		select {
-		case <-log.stopped:
+		if !log.waitForMaintenance(err) {
 			return
-		case <-interruption:
-		case <-time.After(delay):
 		}
 	}
+}
+
+// waitForMaintenance follows a pass that has returned err. It returns false once the log is closed.
+func (log *diskLog) waitForMaintenance(err error) (isOpen bool) {
+	delay, interruption := retryInterval, signal(nil)
+	if err == nil {
+		delay, interruption = min(maintenanceInterval, log.getProgressDelay()), log.urgentMaintenanceSignal
+	}
+	select {
+	case <-log.stopped:
+		return false
+	case <-interruption:
+		return true
+	case <-time.After(delay):
+	}
+	if err != nil {
+		return true
+	}
+	select {
+	case <-log.stopped:
+		return false
+	case <-interruption:
+	case <-log.maintenanceSignal:
+	case <-time.After(log.getProgressDelay()):
+	}
+	return true
 }
 
 func (log *diskLog) SetRetention(now clock.Network, keptFrom inbox.Position) {
@@ -47,7 +69,7 @@ func (log *diskLog) SetRetention(now clock.Network, keptFrom inbox.Position) {
 	defer log.mutex.Unlock()
 	log.retentionTime, log.keptFrom = now, keptFrom
 	if log.getRetainedStartLocked(log.progress.getStorable()) > log.root.Start {
-		log.maintenanceSignal.send()
+		log.urgentMaintenanceSignal.send()
 	}
 }
 

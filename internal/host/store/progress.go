@@ -60,7 +60,9 @@ func (log *diskLog) updateStorableProgressLocked() {
 	for state := &log.progress; len(state.unsynced) > 0 && state.unsynced[0].value.LogEnd <= log.root.getSyncedEnd(); {
 		state.storable = state.unsynced[0]
 		state.unsynced = slices.Delete(state.unsynced, 0, 1)
-		log.maintenanceSignal.send()
+		if log.maintenanceSignal.send(); state.urgentSerial > state.stagedSerial {
+			log.urgentMaintenanceSignal.send()
+		}
 	}
 }
 

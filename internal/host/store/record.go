@@ -22,7 +22,12 @@ const (
 	kindLost
 	// kindReplica is a message that readers never get (inbox.Log.AppendReplica).
 	kindReplica
+	// These two are notes (note.go), and have no index entry.
+	kindIndexNote
+	kindCheckpointNote
 )
+
+func (kind entryKind) isNote() bool { return kind == kindIndexNote || kind == kindCheckpointNote }
 
 const (
 	// The header ends with the tag, which a search could otherwise find only by hashing.
@@ -83,6 +88,13 @@ func (entry logEntry) getAmendmentSize() int64 {
 	if entry.message == nil || !entry.message.ClaimsAmendment() {
 		return 0
 	}
+	return entry.getRecordSize()
+}
+
+func (entry logEntry) getRecordSize() int64 {
+	if entry.message == nil {
+		return int64(recordHeaderSize + binary.Size(storedGap{}) + diskformat.ChecksumSize)
+	}
 	return int64(recordHeaderSize + len(entry.message.Bytes()) + diskformat.ChecksumSize)
 }
 
@@ -105,28 +117,39 @@ type record struct {
 
 func (stored record) appendTo(output []byte, seed uint32) []byte {
 	var body []byte
-	tag := stored.getTag()
 	if stored.message != nil {
 		body = stored.message.Bytes()
 	} else {
 		body = diskformat.AppendValue(nil, storedGap(*stored.gap))
 	}
-	start := len(output)
-	output = byteOrder.AppendUint16(append(output, byte(stored.getKind())), uint16(len(body)))
-	output = byteOrder.AppendUint64(output, uint64(stored.position))
-	output = byteOrder.AppendUint64(output, uint64(stored.syncedEnd))
-	output = byteOrder.AppendUint64(output, uint64(stored.appendTime))
-	return diskformat.AppendChecksum(append(append(output, tag[:]...), body...), start, seed)
+	return appendRecord(output, recordHeader{stored.getKind(), stored.position, stored.syncedEnd, stored.appendTime, stored.getTag()}, body, seed)
 }
 
-// verifyRecord returns the size of the record at the start of data, or 0 if its header or checksum is invalid.
+type recordHeader struct {
+	kind                entryKind
+	position, syncedEnd inbox.Position
+	appendTime          clock.Network
+	tag                 message.Tag
+}
+
+func appendRecord(output []byte, header recordHeader, body []byte, seed uint32) []byte {
+	start := len(output)
+	output = byteOrder.AppendUint16(append(output, byte(header.kind)), uint16(len(body)))
+	output = byteOrder.AppendUint64(output, uint64(header.position))
+	output = byteOrder.AppendUint64(output, uint64(header.syncedEnd))
+	output = byteOrder.AppendUint64(output, uint64(header.appendTime))
+	return diskformat.AppendChecksum(append(append(output, header.tag[:]...), body...), start, seed)
+}
+
+// verifyRecord returns the size of the record or note at the start of data, or 0 if its header or checksum is invalid.
 func verifyRecord(data []byte, seed uint32) (size int) {
 	if len(data) < recordHeaderSize {
 		return 0
 	}
 	kind := entryKind(data[0])
 	size = recordHeaderSize + int(byteOrder.Uint16(data[1:])) + diskformat.ChecksumSize
-	if (kind != kindMessage && kind != kindGap && kind != kindReplica) || size > min(len(data), maxRecordSize) {
+	isEntry := (kind == kindMessage || kind == kindGap || kind == kindReplica) && size <= maxRecordSize
+	if !isEntry && !kind.isNote() || size > len(data) {
 		return 0
 	}
 	if _, isValid := diskformat.VerifyChecksum(data[:size], seed); !isValid {
@@ -137,6 +160,10 @@ func verifyRecord(data []byte, seed uint32) (size int) {
 
 func getRecordPosition(encoded []byte) inbox.Position {
 	return inbox.Position(byteOrder.Uint64(encoded[3:]))
+}
+
+func getRecordSyncedEnd(encoded []byte) inbox.Position {
+	return inbox.Position(byteOrder.Uint64(encoded[11:]))
 }
 
 func getRecordTag(encoded []byte) message.Tag {
@@ -151,12 +178,12 @@ func getRecordPayload(encoded []byte) []byte {
 // decodeRecord returns the record at the start of data and its size, or size 0 if
 // there is no valid one. A decoded message refers to data.
 func decodeRecord(network keys.NetworkID, data []byte, seed uint32) (decoded record, size int) {
-	if size = verifyRecord(data, seed); size == 0 {
+	if size = verifyRecord(data, seed); size == 0 || entryKind(data[0]).isNote() {
 		return record{}, 0
 	}
 	kind, content := entryKind(data[0]), data[:size-diskformat.ChecksumSize]
 	decoded.position = getRecordPosition(content)
-	decoded.syncedEnd = inbox.Position(byteOrder.Uint64(content[11:]))
+	decoded.syncedEnd = getRecordSyncedEnd(content)
 	decoded.appendTime = clock.Network(byteOrder.Uint64(content[19:]))
 	body := content[recordHeaderSize:]
 	var err error

@@ -22,7 +22,8 @@ func openLog(files diskio.FileSystem, directory string, options Options) (*diskL
 	log := &diskLog{
 		files:     &diskio.RetryingFileSystem{FileSystem: files, ProbePath: filepath.Join(directory, manifestName)},
 		directory: directory, options: options,
-		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
+		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1),
+		maintenanceSignal: make(signal, 1), urgentMaintenanceSignal: make(signal, 1),
 		stopped:       make(chan struct{}),
 		recentKeys:    keyTable{},
 		lateSyncTimes: map[inbox.Position]clock.Network{},
@@ -82,6 +83,7 @@ func (log *diskLog) load() error {
 	if err := log.loadCheckpointRanges(); err != nil {
 		return err
 	}
+	log.replayCheckpoints()
 	_ = log.deleteGarbage() // Maintenance repeats a failed deletion, and reports it.
 	return nil
 }
@@ -147,11 +149,10 @@ func (log *diskLog) createManifest() error {
 
 // recoverSegment finds the end of the last segment and truncates a torn tail.
 //
-// The manifest, an index entry or a later batch each prove that an entry was
-// synced; such an entry keeps its position even if it is unreadable. Of the other
-// entries, those before the first invalid record are kept. Readers get an entry only after its index
-// entry is synced, so a bad page beyond the index's end hides nothing that they have had. It fails,
-// and changes nothing, if one that they may have had can be read from neither file.
+// The manifest, an index entry or a later commit each prove that an entry was synced; such an entry keeps its position
+// even if it is unreadable. Of the other entries, those before the first invalid record are kept. Only the last commit
+// can lack that proof, and only if the power has failed within indexSyncDelay. It fails, and changes nothing, if
+// an entry that readers may have had can be read from neither file.
 func (log *diskLog) recoverSegment(last *segment) error {
 	maxCount, fileSizes := int64(last.Count), map[string]int64{}
 	for suffix, minEntrySize := range map[string]int64{segmentSuffix: recordHeaderSize, indexSuffix: indexEntrySize} {
@@ -194,12 +195,14 @@ func (log *diskLog) recoverSegment(last *segment) error {
 	if count > int(last.Count) {
 		last.AmendmentSize += log.measureAmendments(*last, entries[last.Count:])
 		last.Count = uint32(count)
-		last.Size = max(last.Size, entries[count-1].getEndOffset())
+		for _, entry := range entries {
+			last.Size = max(last.Size, entry.getEndOffset())
+		}
 		last.LastAppendTime = max(last.LastAppendTime, entries[count-1].appendTime)
 	}
 	unprovenOffset := last.Size
-	if provenCount < count {
-		unprovenOffset = int64(entries[provenCount].offset)
+	for _, entry := range entries[provenCount:] {
+		unprovenOffset = min(unprovenOffset, int64(entry.offset))
 	}
 	if err := log.resyncSegment(*last, unprovenOffset, scanErr != nil); err != nil {
 		return err
@@ -234,6 +237,9 @@ func (log *diskLog) resyncSegment(last segment, offset int64, hasBadPage bool) e
 		if err := records.Truncate(last.Size); err != nil {
 			return err
 		}
+	}
+	if fileSize == last.Size {
+		_ = records.Truncate(fileSize) // It only frees the preallocated space.
 	}
 	buffer := make([]byte, min(ioBufferSize, last.Size-offset))
 	for ; offset < last.Size; offset += ioBufferSize {

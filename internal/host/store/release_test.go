@@ -2,15 +2,24 @@ package store
 
 import (
 	"bytes"
+	"encoding/json"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"treecast/client"
+	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/host/config"
 	"treecast/internal/host/diskformat"
 	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 	"treecast/internal/testutil/releasetest"
 )
 
@@ -32,7 +41,7 @@ func TestLogOfTheFirstReleaseDecodesAndEncodesToTheSameBytes(t *testing.T) {
 	}
 
 	listed := root.segments[0]
-	records := byteOrder.AppendUint32(diskformat.AppendHeader(nil, segmentFormat), listed.Seed)
+	records := byteOrder.AppendUint32(diskformat.AppendHeader(nil, diskformat.Format{Magic: segmentFormat.Magic, Version: 1}), listed.Seed)
 	index := diskformat.AppendHeader(nil, indexFormat)
 	for data := readLogFile(listed.getName(segmentSuffix)); len(records) < len(data); {
 		stored, size := decodeRecord(network, data[len(records):], listed.Seed)
@@ -70,4 +79,58 @@ func TestLogOfTheFirstReleaseDecodesAndEncodesToTheSameBytes(t *testing.T) {
 	requireEqual(t, "payload", string(second.Payload()), "second")
 	position, isLogged := findKey(t, log, second.PredecessorFingerprint().Key(log.Salt()))
 	requireEqual(t, "presence of a removed message", isLogged && position < log.Start(), true)
+}
+
+// testdata/generate.sh has written the files with the program of d30afc45. The power fails at each step of the first run after the upgrade.
+func TestDataOfAKilledRelayOfThePreviousReleaseOpensWhole(t *testing.T) {
+	original, source := disktest.NewFileSystem(), os.DirFS("testdata/d30afc45")
+	requireNoError(t, fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var data []byte
+			data, err = fs.ReadFile(source, name)
+			original.Cached[filepath.Join(testDirectory, name)] = disktest.NewSyncedInode(data)
+		}
+		return err
+	}))
+	readOriginal := func(name string) []byte { return original.Cached[filepath.Join(testDirectory, name)].Cached }
+	network := keys.NetworkID(readOriginal(outboxName)[diskformat.HeaderSize:])
+	for haltIndex, isComplete := 0, false; !isComplete; haltIndex++ {
+		synctest.Test(t, func(t *testing.T) {
+			files := original.Clone()
+			files.HaltAfter(haltIndex)
+			if store, err := Open(testDirectory, Options{Network: network, files: files}); err == nil {
+				if snapshot, err := store.ReadOutbox(); err == nil {
+					_ = store.WriteOutbox(&snapshot)
+				}
+				store.Log().AppendGap(inbox.Gap{}, 0)
+				advanceTime(time.Second)
+				isComplete = store.Close() == nil
+			}
+			files.SetFault(nil)
+			files.LosePower(uint64(haltIndex))
+			store, err := Open(testDirectory, Options{Network: network, files: files})
+			requireNoError(t, err)
+			defer func() { requireNoError(t, store.Close()) }()
+			requireTailAndPendingTip(t, store, readOriginal("tail.jsonl"))
+		})
+	}
+}
+
+func requireTailAndPendingTip(t *testing.T, store *Store, tail []byte) {
+	after, position := "", chain.Position(0)
+	for line := range bytes.Lines(tail) {
+		var expected client.Entry
+		requireNoError(t, json.Unmarshal(line, &expected))
+		entries, _, err := store.ReadEntries(after, 1)
+		requireNoError(t, err)
+		requireEqual(t, "cursor", entries[0].Cursor, expected.Cursor)
+		requireEqual(t, "payload", string(entries[0].Message.Payload()), string(expected.Payload))
+		requireEqual(t, "listed ID", readCheckpoint(t, store.Log(), position).GetListing(position).ID, entries[0].Message.ID())
+		after, position = expected.Cursor, position+1
+	}
+	requireEqual(t, "tip count", position, 6)
+	snapshot, err := store.ReadOutbox()
+	requireNoError(t, err)
+	requireEqual(t, "channel", snapshot.Channels[0].Name, "story")
+	requireEqual(t, "pending tip", string(snapshot.Records[len(snapshot.Records)-1].Message.Payload()), "pending")
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/host/diskio"
 )
 
@@ -148,14 +149,14 @@ func (log *diskLog) growReserve() {
 }
 
 // writeReservedBatch is writeBatch after the reserve has grown for batch. On a full disk it returns that growth, so that a smaller batch can fit.
-func (log *diskLog) writeReservedBatch(batch []logEntry) (count int, err error) {
+func (log *diskLog) writeReservedBatch(batch []logEntry, noted []*chain.Checkpoint) (count int, err error) {
 	presentSize, size := log.getRequiredReserveSize(nil), log.getRequiredReserveSize(batch)
 	log.reserveFileMutex.Lock()
 	keptSize := max(log.reserveSize, presentSize)
 	err = log.extendReserve(size)
 	log.reserveFileMutex.Unlock()
 	if !diskio.IsDiskFull(err) { // Any other failure of the reserve stops no commit.
-		count, err = log.writeBatch(batch)
+		count, err = log.writeBatch(batch, noted)
 	}
 	if diskio.IsDiskFull(err) {
 		log.shrinkReserve(keptSize)

@@ -151,6 +151,9 @@ func (log *diskLog) readRecordBatch(first inbox.Position, count int, batch *reco
 	batch.seed, batch.records = listed.Seed, batch.records[:0]
 	for position, rest := first, batch.data; position <= last; position++ {
 		size := verifyRecord(rest, listed.Seed)
+		for ; size > 0 && entryKind(rest[0]).isNote(); size = verifyRecord(rest, listed.Seed) {
+			rest = rest[size:]
+		}
 		if size == 0 || entryKind(rest[0]) != kindMessage || getRecordPosition(rest) != position {
 			return false
 		}

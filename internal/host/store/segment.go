@@ -90,6 +90,8 @@ var errRemoved = errors.New("the segment was removed")
 
 func isLost(entry indexEntry) bool { return entry.kind == kindLost }
 
+func isMissing(entry indexEntry) bool { return isUnknown(entry) || isLost(entry) }
+
 // readIndex is readRawIndex, but rebuilds a damaged index from the records. With an
 // diskio.ErrBadPage, it returns as kindLost the entries that may only be unreadable for now.
 func (log *diskLog) readIndex(listed segment, first inbox.Position, count int) ([]indexEntry, error) {
@@ -154,7 +156,7 @@ func (log *diskLog) rewriteIndex(listed segment, entries []indexEntry) error {
 	return errors.Join(listed.writeIndex(index, listed.First, entries), index.SyncData(), index.Close())
 }
 
-// scanRecords fills the unknown and the lost ones of a segment's entries from its records,
+// scanRecords fills the unknown and the lost ones of a segment's entries from its records and notes,
 // searching past invalid bytes. It returns the highest syncedEnd of any record, and an
 // diskio.ErrBadPage if it has searched past one.
 func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Position, error) {
@@ -168,7 +170,7 @@ func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Pos
 	}
 	offset := segmentHeaderSize
 	for _, entry := range entries {
-		if isUnknown(entry) || isLost(entry) {
+		if isMissing(entry) {
 			break
 		}
 		offset = entry.getEndOffset()
@@ -177,7 +179,7 @@ func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Pos
 	buffer := make([]byte, min(ioBufferSize, max(fileSize-offset, 0)))
 	var window []byte
 	for offset < fileSize {
-		if len(window) < int(min(int64(maxRecordSize), fileSize-offset)) {
+		if len(window) < int(min(int64(maxNoteSize), fileSize-offset)) {
 			window = buffer[:min(int64(len(buffer)), fileSize-offset)]
 			if err := diskio.ReadRange(log.files, path, offset, window); diskio.IsBadPage(err) {
 				pageErr = err
@@ -187,8 +189,13 @@ func (log *diskLog) scanRecords(listed segment, entries []indexEntry) (inbox.Pos
 		}
 		stored, size := decodeRecord(log.options.Network, window, listed.Seed)
 		if i := stored.position - listed.First; size > 0 && i < inbox.Position(len(entries)) {
-			entries[i] = newIndexEntry(stored.logEntry, offset, size)
+			if isMissing(entries[i]) { // A failed commit may have left a second copy.
+				entries[i] = newIndexEntry(stored.logEntry, offset, size)
+			}
 			syncedEnd = max(syncedEnd, stored.syncedEnd)
+		} else if found, noteSize := decodeNote(window, listed.Seed); noteSize > 0 {
+			found.copyIndexEntries(listed, entries)
+			size, syncedEnd = noteSize, max(syncedEnd, getRecordSyncedEnd(window))
 		}
 		size = max(size, 1)
 		window, offset = window[size:], offset+int64(size)

@@ -114,7 +114,7 @@ func TestSteadyLoadCostsOneCommitPerIntervalAndNoRead(t *testing.T) {
 			advanceTime(5 * time.Millisecond)
 		}
 		after := files.GetCounts()
-		requireEqual(t, "count of segment and index syncs in 5 s", after[disktest.OperationSync]-before[disktest.OperationSync], 2*21)
+		requireEqual(t, "count of syncs in 5 s", after[disktest.OperationSync]-before[disktest.OperationSync], 1+int(5*time.Second/commitInterval))
 		requireEqual(t, "read count", after[disktest.OperationRead], before[disktest.OperationRead])
 
 		advanceTime(progressInterval)

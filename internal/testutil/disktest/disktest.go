@@ -343,3 +343,5 @@ func (files *FileSystem) FailPath(failedPath string, failed Operation, err error
 		return nil
 	})
 }
+
+func (*memoryFile) Preallocate(int64, int64) error { return nil }
