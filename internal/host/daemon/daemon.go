@@ -20,6 +20,7 @@ import (
 	"treecast/internal/host/config"
 	"treecast/internal/host/conversation"
 	"treecast/internal/host/diagnosis"
+	"treecast/internal/host/diskio"
 	"treecast/internal/host/rsatoken"
 	"treecast/internal/host/store"
 	"treecast/internal/host/transport"
@@ -126,7 +127,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	}
 	nodeConfig.Outbox.AmendedIDs = daemon.conversationLog.RestoreReservations(nodeConfig.Outbox.Records)
 	nodeConfig.TokenScheme = &issuingScheme{Scheme: &rsatoken.Scheme{Transport: member.keys.Transport, Logger: daemon.logger}}
-	daemon.headerFile = &headerFile{path: config.KeyFile + headerFileSuffix, logger: daemon.logger}
+	daemon.headerFile = &headerFile{files: diskio.OS{}, path: config.KeyFile + headerFileSuffix, logger: daemon.logger}
 	nodeConfig.MixedHeaders = daemon.headerFile.readHeaders()
 	local := newLocalClock(readUptime)
 	var core node.Core = node.New(nodeConfig, local.readTime())

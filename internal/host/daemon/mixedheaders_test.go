@@ -3,15 +3,18 @@ package daemon
 import (
 	"bytes"
 	"context"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"treecast/internal/core/relay"
+	"treecast/internal/host/diskio"
+	"treecast/internal/testutil/disktest"
 )
 
 // writeAtStop passes batches to a writer whose context has already ended.
@@ -26,7 +29,7 @@ func writeAtStop(file *headerFile, batches ...[]relay.HeaderPrefix) {
 }
 
 func TestHeaderFileSurvivesATornEntryAndRotates(t *testing.T) {
-	file := &headerFile{path: filepath.Join(t.TempDir(), "cells"), logger: slog.New(slog.DiscardHandler)}
+	file := &headerFile{files: diskio.OS{}, path: filepath.Join(t.TempDir(), "cells"), logger: slog.New(slog.DiscardHandler)}
 	writeAtStop(file, []relay.HeaderPrefix{1}, []relay.HeaderPrefix{2})
 	if err := os.Truncate(file.path, 2*headerPrefixSize-1); err != nil {
 		t.Fatal(err)
@@ -41,23 +44,29 @@ func TestHeaderFileSurvivesATornEntryAndRotates(t *testing.T) {
 }
 
 func TestHeaderFileSurvivesAPowerFailure(t *testing.T) {
-	syncedSize := int64(0)
-	file := &headerFile{path: filepath.Join(t.TempDir(), "cells"), logger: slog.New(slog.DiscardHandler), syncFile: func(output *os.File) (err error) {
-		syncedSize, err = output.Seek(0, io.SeekEnd)
-		return err
-	}}
-	writeAtStop(file, []relay.HeaderPrefix{1}, []relay.HeaderPrefix{2, 3})
-	if err := os.Truncate(file.path, syncedSize); err != nil {
-		t.Fatal(err)
-	}
-	if actual, expected := file.readHeaders(), []relay.HeaderPrefix{1, 2, 3}; !slices.Equal(actual, expected) {
-		t.Errorf("read %v; expected %v", actual, expected)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		files, queue := disktest.NewFileSystem(), make(chan []relay.HeaderPrefix)
+		file := &headerFile{files: files, path: "cells", logger: slog.New(slog.DiscardHandler)}
+		defer startWorker(func(ctx context.Context) { file.writeQueued(ctx, queue) })()
+		var expected []relay.HeaderPrefix
+		for index := range 30 {
+			expected = append(expected, relay.HeaderPrefix(index+1))
+			queue <- expected[index:]
+			time.Sleep(headerSyncInterval / 10)
+		}
+		synctest.Wait()
+		survivor := files.Clone()
+		survivor.ModifyFile(file.path, func([]byte) []byte { return files.Durable[file.path].Durable })
+		actual, syncCount := (&headerFile{files: survivor, path: file.path}).readHeaders(), files.GetCounts()[disktest.OperationSync]
+		if !slices.Equal(actual, expected) || syncCount != 4 || len(survivor.Cached[file.path].Cached) != headerFileStepSize {
+			t.Errorf("read %v after %d syncs; expected %v after 4, in a file that has grown once", actual, syncCount, expected)
+		}
+	})
 }
 
 func TestUnwritableHeaderFileIsLoggedOnce(t *testing.T) {
 	var log bytes.Buffer
-	file := &headerFile{path: filepath.Join(t.TempDir(), "missing", "cells"), logger: slog.New(slog.NewTextHandler(&log, nil))}
+	file := &headerFile{files: diskio.OS{}, path: filepath.Join(t.TempDir(), "missing", "cells"), logger: slog.New(slog.NewTextHandler(&log, nil))}
 	writeAtStop(file, []relay.HeaderPrefix{1}, []relay.HeaderPrefix{2})
 	if prefixes := file.readHeaders(); len(prefixes) != 0 || strings.Count(log.String(), "\n") != 1 {
 		t.Errorf("read %v, with the log %q; expected nothing, and one line", prefixes, log.String())

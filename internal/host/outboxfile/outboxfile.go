@@ -27,7 +27,7 @@ import (
 
 // The time between two full writes that no client has requested. They renew every block of the file, so that a block's age dates
 // no tip. The time is random, so that the body's slot does not count the requests.
-const minFullWriteInterval, maxFullWriteInterval = 10 * time.Second, 30 * time.Second
+const minFullWriteInterval, maxFullWriteInterval = 20 * time.Second, 50 * time.Second
 
 // Options locate an outbox.
 type Options struct {
