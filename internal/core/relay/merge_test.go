@@ -126,7 +126,7 @@ func TestOneCopyAndOneTwinOfEachPairSuffice(t *testing.T) {
 func TestLateShareCountsTheRoundsWithAtMostOneAcknowledgment(t *testing.T) {
 	for punctualCount, isLate := range []bool{true, true, false} {
 		network := newPairNetwork(t)
-		network.isDelivered = func(sent wire.AddressedPacket) bool { return network.cellCounts[1] < punctualCount }
+		network.isDelivered = func(wire.AddressedPacket) bool { return network.cellCounts[1] < punctualCount }
 		for index := range 4 {
 			network.sendTip(strconv.Itoa(index))
 		}
