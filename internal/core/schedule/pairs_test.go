@@ -147,3 +147,22 @@ func TestProbePassesItsPathAndTheTwinsOfThatPath(t *testing.T) {
 		parent = twins[0]
 	}
 }
+
+func TestLastRelaysOfStemsAreListedAndEvenlyLoaded(t *testing.T) {
+	const memberCount = 12_000
+	duties, random := newPairSchedule(t, memberCount), rand.New(rand.NewPCG(1, 1))
+	absence, cellCounts := newAbsence(memberCount, isAbsentByIndex), map[roster.Index]int{}
+	for sender := range roster.Index(memberCount) {
+		sampler := duties.NewSampler(random, firstRound, sender, absence)
+		cellCounts[sampler.SampleStem(sampler.SampleChildren(1, sender)[0], sampler.SampleMergeRelays())[9]]++
+	}
+	listed := slices.DeleteFunc(listPool(duties, firstRound, 10), absence.Contains)
+	for relay, count := range cellCounts {
+		if !slices.Contains(listed, relay) && count > 2 || count > 3*memberCount/len(listed) {
+			t.Errorf("relay %d is the last of %d stems; expected about %d, or none if it is absent", relay, count, memberCount/len(listed))
+		}
+	}
+	if len(cellCounts) < len(listed) {
+		t.Errorf("stems end at %d relays; expected all %d that are listed", len(cellCounts), len(listed))
+	}
+}
