@@ -39,6 +39,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Even relay duty, and skipping absent relays](duty-schedule.md)
 - [First hops that spare suspects, and adapt](first-hop-attacks.md)
 - [No signature on a channel's first message](first-message-signature.md)
+- [The joint attacker sets the leak budget](joint-attacker.md)
 - [Forward-secure generators](forward-secure-generators.md)
 - [The tail of the latency on real processes](latency-tail.md)
 - [The leak budget and the channel limit](leak-budget.md)

@@ -18,6 +18,7 @@ func main() {
 		"threshold": drawThreshold,
 		"domains":   drawDomains,
 		"channels":  drawChannels,
+		"tree":      drawTree,
 	} {
 		path := filepath.Join(*outputDirectory, name+"."+*format)
 		if err := drawChart().Save(7*vg.Inch, 4.2*vg.Inch, path); err != nil {

@@ -1,9 +1,12 @@
 package leak
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
+
+	"treecast/internal/testutil/knownbug"
 )
 
 var testNetwork = Network{DeskCount: 50_000, HonestShare: 0.8, OnlineShare: 0.7, ColluderShare: 0.2, OfflineShare: 0.1, EligibleShare: 0.9}
@@ -76,4 +79,22 @@ func TestTwinThatOverflowsAnEdgeShortensConversations(t *testing.T) {
 	if exposed.TipCount > 0.8*protected.TipCount {
 		t.Errorf("a conversation has %.1f tips if the leaves can overflow, and %.1f otherwise; expected a fifth fewer", exposed.TipCount, protected.TipCount)
 	}
+}
+
+func TestRareRetriesKeepThePromise(t *testing.T) {
+	const naturalFailureShare = 0.002
+	network := testNetwork
+	network.DeskCount = 1000
+	failure := NewAttacker(newMergedTree(10, 2), network).NewAttack(Policy{AttackedShare: 0.003}).outcomes[viewFailure]
+	addNaturalFailures := func(share float64) float64 { return share + naturalFailureShare*(1-share) }
+	retried := new(scores)
+	for index, ratio := range failure.ratios {
+		ratio = addNaturalFailures(ratio*failure.probability) / addNaturalFailures(failure.probability)
+		retried.addRatio(failure.classes[index].share*ratio, ratio)
+	}
+	var violation error
+	if share := retried.computeNamedShare(network.DeskCount * network.OnlineShare); share > 0.05 {
+		violation = fmt.Errorf("%.3f of the retried tips are named; expected at most 0.05", share)
+	}
+	knownbug.ExpectFailure(t, "rare-retries-are-named", violation)
 }

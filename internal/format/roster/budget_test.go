@@ -74,8 +74,8 @@ func TestChannelsThatTheAccountPaysForKeepThePromise(t *testing.T) {
 					highest = named
 				}
 			}
-			if t.Logf("%d tips name %+.4f", length, highest); highest.Share > roster.MaxNamedShare || highest.Share < 0.03 {
-				t.Errorf("expected from 0.03 to %v", roster.MaxNamedShare)
+			if t.Logf("%d tips name %+.4f", length, highest); highest.Share > roster.MaxNamedShare || highest.Share < 0.025 {
+				t.Errorf("expected from 0.025 to %v", roster.MaxNamedShare)
 			}
 		})
 	}

@@ -91,10 +91,9 @@ type Candidate struct {
 
 func (request Request) evaluateDesign(selected screening) Candidate {
 	design, network := selected.design, selected.design.Network
-	parameters, relayCount := &design.Parameters, int(network.getRelayShare()*float64(network.PeerCount))
-	channelLength := int(min(selected.tipCount, float64(parameters.ComputeChannelLimit(network.PeerCount, relayCount))))
+	parameters := &design.Parameters
+	channelLength := int(min(selected.tipCount, float64(parameters.ComputeChannelLimit(network.PeerCount, network.countRelays()))))
 	parameters.MaxChannelLength = uint32(max(channelLength, 1))
-	parameters.MaxBurstSize = min(parameters.MaxBurstSize, parameters.ComputeBurstLimit(network.PeerCount, relayCount))
 	candidate := Candidate{
 		Fanout:               parameters.Fanout,
 		Family:               GetFamily(*parameters),

@@ -75,6 +75,10 @@ func (network Network) getRelayShare() float64 {
 	return 1 - network.NatShare*(1-network.AdversaryShare)
 }
 
+func (network Network) countRelays() int {
+	return int(network.getRelayShare() * float64(network.PeerCount))
+}
+
 // getAbsentShare returns the share of the relays that the bitmap leaves out.
 func (network Network) getAbsentShare() float64 { return network.OfflineShare * network.ExcludedShare }
 

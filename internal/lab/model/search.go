@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	searchedRootCellCounts = []int{6, 8, 10, 12}
+	searchedRootCellCounts = []int{6, 8, 9, 10, 12}
 	searchedMaxCopyCounts  = []uint32{4, 6}
 	searchedThinningLayers = []uint32{5, 6}
 )
@@ -146,6 +146,7 @@ func (request Request) screenDesigns() []screening {
 	}
 	screenings := slices.Concat(mapInParallel(fanouts, func(fanout shape.Fanout) (screenings []screening) {
 		for _, design := range request.listDesigns(fanout) {
+			design.Parameters.MaxBurstSize = min(design.Parameters.MaxBurstSize, design.Parameters.ComputeBurstLimit(request.Network.PeerCount, request.Network.countRelays()))
 			design = request.fitRounds(design)
 			screenings = append(screenings, screening{design, design.findLimit(request.MaxLinkedNamedShare).TipCount})
 		}

@@ -1,0 +1,145 @@
+# The joint attacker sets the leak budget
+
+All figures are calculated unless they are marked as simulated. *Lengths* are the tips of a conversation among 50,000 / 1,000 desks.
+
+## The problem
+
+The budget of d30afc45 scored traces apart from drops, and nodes used a closed form with 16 constants fitted to one tree. A study of
+that commit added both kinds of evidence to one score, and got 28 / 16 where nodes permitted 45 / 15. One-round trees were about to replace the
+tree that the constants were fitted to, and their own parameters were not settled.
+
+## One model, which nodes run
+
+| Option | Result |
+|---|---|
+| Refit the closed form | Not built. Each change of a parameter needs a new fit, and its margin costs about as much as a layer. |
+| Run the study's model in the node | It took about 7 s of CPU time per case, mostly to sample 1,000 channels. |
+| Bound the named share by a Neyman-Pearson test with one guess on average | A proof, but 21.9 / 10.9 where sampling gave 23.3 / 16.1. |
+| Treat all suspects' scores as independent | 23.6 / 12.4. Small networks are named by rare outcomes, on which all scores depend. |
+| **The same, averaged over the number of rare outcomes** | 37.1 / 14.7 where sampling gave 37.5 / 15.0, on a later tree. It takes 4 ms, and has no fitted constant. |
+
+The last one is package `format/leak`. A roster evaluates it for five shares of left-out relays, in about 20 ms. The lab's model lost
+its own samplers, and `plan` now ranks by what nodes use. In 15 cases of sizes, relay shares, left-out shares and paces, sampled
+channels of the length that the account pays for were named in 3.1 to 4.9% of the cases, under the strongest of 273 policies.
+
+A policy has three parts: the share of the desks that first hops attack, whether the last two stem layers drop, and the copy counts that the merge drops.
+
+## What the study had missed
+
+The port first gave 22 tips for the study's tree of 8 stem layers and 3 pair layers, where the study had 35.
+
+- **Two honest relays in a row do not end a trace.** A relay sends to a public group of 64, so the second one divides the candidates by 64.
+  That is as cheap as two separate crossings, and needs no colluder between them. It took 29.5 tips to 23.3.
+- **A monitor can choose whom it leaves out.** Aiming at honest pairs gives 40% of the pairs a colluder instead of 38%. With a hop
+  success of 0.995 instead of 0.992, that explains the rest.
+- With both, the windows of d30afc45 permit **23 / 16**. Its limit of 45 was about twice too high, so the outbox's migration charges each open
+  channel half an unmetered tip for each tip that it has sent. Among 1,000 desks that overcharges. It is the simplest rule that is safe at every size.
+
+An attacker that computes posteriors on sampled paths, and shares no code with the model, checks the traces. It has 2,048 senders, 7 layers,
+batches of 8 and groups of 16. It gained 0.058 bits per tip, where the model has 0.042 without the groups and 0.078 with them. So the groups do leak.
+It named 3.4% of the senders of 12 tips, against 4.6% by the model.
+
+That check found a mistake. The first version divided by the group's *honest* relays, although colluders also learn which cells went to them. It had
+also ignored that a cell's own batch is larger than the mean. The two corrections added 4% to the lengths. The test had first demanded agreement
+within 40%, a guess. It now demands that the model is an upper bound within a factor of 2.
+
+## The shape
+
+A review had found that one colluding twin can drop or mark a cell, by overflowing its honest twin's edge to the next pair. It proposed five
+pair layers. But with marks, an honest pair after a colluder hides nothing, so more pairs hardly help. These lengths are from before the two corrections, for b = 8:
+
+| Stem + pair layers | Every layer can overflow | All but the leaves | None, which no rule achieves |
+|---|---|---|---|
+| 8 + 3 | 12 / 9 | 14 / 10 | 21 / 15 |
+| 9 + 2 | 17 / 9 | 26 / 14 | 26 / 14 |
+| 9 + 3 | 20 / 10 | 23 / 12 | 32 / 16 |
+| **10 + 2** | 22 / 10 | **33 / 15** | 33 / 15 |
+| 11 + 2 | 25 / 10 | 37 / 15 | 37 / 15 |
+| 10 + 4 | 27 / 11 | 31 / 13 | 42 / 17 |
+
+Leaves forward no cells, so they can take every cell that a parent may have mixed. With two pair layers, no edge after the merge can then overflow.
+That rule gains half at no cost in latency. Cutting uniformly in a middle layer would remove only the marks, and let colluding parents destroy most honest cells.
+
+Each change alone, from 10 + 2 with b = 8, batches of 14, 2 to 6 copies and thinning from layer 5:
+
+| Change | Among 50,000 | Among 1,000 | Price |
+|---|---|---|---|
+| b = 9, 10, 12 | +6, +10, +17% | +8, +12, +20% | 2 cells per root cell |
+| One stem layer more, one fewer | +11, −21% | +1, −4% | 0.14 s |
+| Batches of 10, 18, 20 | −14, +7, +9% | −4, +2, +3% | 3 ms per slot and cell |
+| Thinning from layer 4, 6 | −11, +4% | −10, +3% | 3.5 cells |
+| 2 to 5, 2 to 7, 2 to 8, 3 to 8 copies | −4, −1, −7, −12% | −7, 0, −6, −3% | |
+| Four leaves | −11% | −9% | Colluders hold 6% of the tips instead of 12% |
+| 12 first hops per root cell instead of 3 | +2% | +1% | Four times the flood |
+| Groups of 32, 128 | −5, +2% | −1, 0% | |
+| A single merge relay before two pairs, in 12 layers | −3% | −8% | 0.4% more retries, which decide the p99 |
+
+The default has b = 9 for **36** tips, and under 2,000 desks b = 10 and later thinning for **15**. The aim of 45 is missed. Half of the bits are the copy count at
+a merge that is linked to a leaf, which no depth of the stems lowers. It takes 11 stem layers and b = 12 to reach 45, for 0.14 s and a sixth more cells.
+
+## A sliding window instead
+
+These figures are from the study's model with the traces above, which lacks the retry deadline and so reads about 10% higher. Both have 10 + 2 layers.
+
+| | p50, p99 | Mbit/s | Lengths |
+|---|---|---|---|
+| One round of 950 ms, b = 8 | 3.3, 3.7 s | 2.04 | 40 / 17 |
+| 8 rounds of 150 ms | 3.9, 4.0 s | 2.44 | 23 / 8 |
+
+The merge's parents see the round of each sliding copy. A stall that outlasts the first slot's margin by 0.3, 0.6 or 1.2 s loses 40, 11 or 2.7 times
+fewer sliding attempts, which helps only desks with poor links.
+
+## Desks with late rounds
+
+First hops see that a desk was late, and its tip fails, so one such attempt can name it. The account charges each attempt the desk's late share divided
+by 5% of the budget, which is a union bound. The review had proposed a separate cap of 2% divided by twice the share, but that and the rest would each have
+used the whole 5%. Two colluding first hops can acknowledge a late round, so the measured share is divided by the chance of fewer: 0.37 for b = 9.
+
+One late round in 5,000 costs a quarter of the length. Among 50,000 desks a late failure names the desk only in about a third of the cases, if 0.3% of
+the attempts fail anyway. The charge does not use that, because nothing guarantees such a rate.
+
+## A signed length is no longer trusted
+
+A node took a `max_channel_length` above its own limit for an experiment, and then charged a flat cost. An upgraded node with a stored roster would
+thus have permitted 45 tips. It now lowers the length, unless the roster also has `not_anonymous`.
+
+## The model beside the simulator
+
+Each is one simulated run of seed 1. The model takes the run's time of gossip.
+
+| Case | Figure | Model | Simulated |
+|---|---|---|---|
+| `peak`, 2,000 desks | p50, p99 | 3.23, 4.57 s | 3.25, 4.57 s |
+| | Ingress per payload byte | 3.53 | 3.55 |
+| `peak`, 1,000 desks | p50, p99 | 3.17, 4.55 s | 3.23, 4.20 s |
+| | Cells, with the droppers left out | 3.82 Mbit/s | 3.63 Mbit/s |
+| `no-directory`, 1,000 desks | First attempts that arrive | 8.5% | 8.7% of 275 |
+| | p50, p99 | 32 s, over 120 s | 24, 183 s |
+| `quiet`, 1,000 desks | p99 | 11.9 s | 11.7 s |
+
+The model's p99 at the peak is a round above its median, because 2 to 3% of the tips wait behind their desk's previous one. Its queue is
+stationary, which overstates the wait when a load of 10 s overloads the busiest desks.
+
+## Networks under 1,000 desks
+
+These are for the default tree of 1,000 desks, whose cover is not thinned under about 500.
+
+| Desks | Conversation, slow | Single tip named after 1, 4, 7 attempts | Conversation with 30% left out | Mbit/s at full pace, quiet |
+|---|---|---|---|---|
+| 50 | None | 5.2, 9.2, 13% | None | 3.8, 0.46 |
+| 100 | 2, 2 | 2.8, 5.3, 7.7% | 1 | 3.8, 0.46 |
+| 150 | 4, 3 | 2.0, 3.8, 5.7% | 2 | 3.8, 0.46 |
+| 250 | 7, 4 | 1.3, 2.6, 3.9% | 3 | 3.8, 0.46 |
+| 500 | 11, 6 | 0.7, 1.5, 2.4% | 5 | 3.7, 0.45 |
+
+The tree needs no change: b = 16 adds 16% at 250 desks, and `min_pool_size` changes nothing. P4 can hold from **150** desks with bursts of one attempt, and from **250**
+with the bursts 1, 1, 2, 3. Among 100, four attempts exceed it. These rules must change first:
+
+- **The budget's unit.** It has 2.3 bits among 250 desks, so one outage (3 bits) or two late checkpoints end a channel. That is right, but makes most channels short.
+- **The deferral** hides a tip among about 72 returning desks, which takes 29 hours among 250. It needs a cap, and such tips must leave the promise.
+- **A sender must be able to draw itself.** Avoiding that reveals 0.01 bits among 1,000 desks and 0.04 among 250, a third of the other evidence.
+- **The busiest desk** sends 3.7% of the peak's tips among 250 desks, and 6% among 100. Guessing it alone nearly uses the 5%.
+- **[Rare retries](bugs/rare-retries-are-named.md)** stay within 5% among 250 desks only if 2% of the attempts fail anyway.
+- **Without a monitor,** 8% of the attempts arrive, against 39% of today's small tree. A small network usually has one directory, so its loss matters more.
+- **The pools overlap.** A round has about 4 duties per desk, and the deep pools have 24 to 140 relays, so their share of colluders varies. The model takes layers
+  to be independent, so simulate before promising.
