@@ -162,8 +162,6 @@ type Status struct {
 	Time              clock.Instant
 	OutboundLinkCount int
 	InboundLinkCount  int
-	// TimeConfirmedAt: most of a batch of probes that was sent at this time has confirmed network time.
-	TimeConfirmedAt clock.Local
 	// ReachableShare is the share of recent probes that were answered.
 	ReachableShare float64
 	// TreeRate is this member's in the roster in force.

@@ -13,18 +13,13 @@ import (
 // stageInOrder passes submission to the core after the earlier ones of its channel, and repeats that while the
 // node is starting. The end of ctx has no effect, because closing a connection does not cancel its broadcast.
 func (backend *backend) stageInOrder(ctx context.Context, submission outbox.Submission, storeDeadline time.Time) (outbox.Receipt, chan outbox.Receipt, error) {
-	var requestedAt clock.Local
-	_ = backend.callCore(func(now clock.Local) error { // stageSubmission has the same error.
-		requestedAt = now
-		return nil
-	})
 	// A draft has read the log, which the start completes. So it awaits neither the start nor a submission that does.
 	isDraft := submission.EncodePayload != nil
 	if !submission.IsLookup {
 		defer backend.waitForTurn(turnQueue{submission.Channel, isDraft})()
 	}
 	for {
-		receipt, updates, err := backend.stageSubmission(ctx, submission, requestedAt, storeDeadline)
+		receipt, updates, err := backend.stageSubmission(ctx, submission, storeDeadline)
 		busyErr, isBusy := errors.AsType[*outbox.BusyError](err)
 		if !isBusy || !busyErr.IsStarting || isDraft {
 			return receipt, updates, err
@@ -52,17 +47,16 @@ func (backend *backend) waitForTurn(queue turnQueue) (endTurn func()) {
 
 // stageSubmission makes one call of the core. updates gets the later states of the receipt.
 func (backend *backend) stageSubmission(
-	ctx context.Context, submission outbox.Submission, requestedAt clock.Local, storeDeadline time.Time,
+	ctx context.Context, submission outbox.Submission, storeDeadline time.Time,
 ) (receipt outbox.Receipt, updates chan outbox.Receipt, err error) {
-	driver, isTimeConfirmed := backend.driver, backend.confirmTime(submission, requestedAt)
+	driver := backend.driver
 	err = backend.callCore(func(now clock.Local) (err error) {
 		// The checks are under the driver's mutex, so that nothing is stored after a revocation
 		// has returned, and no key is erased before the lookup.
 		if err := api.CheckCaller(ctx); err != nil {
 			return err
 		}
-		isLookup := submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
-		submission.IsLookup = isLookup || !isTimeConfirmed
+		submission.IsLookup = submission.IsLookup || !storeDeadline.IsZero() && time.Now().After(storeDeadline)
 		if !submission.IsLookup && !submission.IsPublic && !submission.AcceptsExposure {
 			submission.Refusal = backend.checkExposure(now)
 		}
@@ -72,8 +66,6 @@ func (backend *backend) stageSubmission(
 		}
 		if err == nil {
 			updates = driver.watchers.add(receipt.ID)
-		} else if errors.Is(err, outbox.ErrUnknownKey) && !isLookup {
-			err = errTimeUnconfirmed
 		}
 		return backend.addCause(now, err)
 	})

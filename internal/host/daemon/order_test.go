@@ -7,51 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
-	"treecast/internal/format/roster"
 	"treecast/internal/host/conversation"
 )
 
-// probingCore is a ready member of a large network, whose probes take confirmationDelay.
-type probingCore struct {
-	*scriptedCore
-	confirmationDelay time.Duration
-}
-
-func (core probingCore) GetStatus(now clock.Local) node.Status {
-	return node.Status{
-		IsReady: true, MemberCount: roster.MinAnonymousMemberCount,
-		Time: clock.Instant{Local: now}, TimeConfirmedAt: now.Add(-core.confirmationDelay),
-	}
-}
-
-func (core probingCore) Submit(now clock.Local, submission outbox.Submission) (outbox.Receipt, error) {
-	if submission.IsLookup {
-		return outbox.Receipt{}, outbox.ErrUnknownKey
-	}
-	return core.scriptedCore.Submit(now, submission)
-}
-
-func TestSubmissionIsSignedOnlyAfterLaterProbesHaveConfirmedTheTime(t *testing.T) {
-	for delay, expectedErr := range map[time.Duration]error{time.Second: nil, time.Hour: errTimeUnconfirmed} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, backend, core := startBackend(t, nil)
-			backend.driver.runEvent(func(clock.Local) { backend.driver.core = probingCore{core, delay} })
-			backend.listCauses = func(node.Status) []node.Warning { return nil }
-			start := time.Now()
-			_, err := backend.Submit(ctx, submission, time.Time{}, 0)
-			if !errors.Is(err, expectedErr) || err == nil && time.Since(start) != delay+writeDuration {
-				t.Errorf("with probes of %v, Submit returned %v after %v; expected %v", delay, err, time.Since(start), expectedErr)
-			}
-		})
-	}
-}
-
 // orderingCore refuses every submission, and lists their payloads.
 type orderingCore struct {
-	probingCore
+	*scriptedCore
 	payloads []byte
 }
 
@@ -60,28 +23,6 @@ func (core *orderingCore) Submit(_ clock.Local, submission outbox.Submission) (o
 		core.payloads = append(core.payloads, submission.Payload...)
 	}
 	return outbox.Receipt{}, outbox.ErrInvalidSubmission
-}
-
-func TestWaitForProbesNeitherCancelsNorReordersSubmissions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, backend, scripted := startBackend(t, nil)
-		core := &orderingCore{probingCore: probingCore{scripted, time.Hour}}
-		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
-		ctx, cancel := context.WithCancel(ctx)
-		cancel()
-		const expected = "abcdefgh"
-		for _, payload := range []byte(expected) {
-			go func() { _, _ = backend.Submit(ctx, outbox.Submission{Payload: []byte{payload}}, time.Time{}, 0) }()
-			time.Sleep(7 * time.Millisecond)
-		}
-		backend.driver.runEvent(func(clock.Local) { core.confirmationDelay = 0 })
-		time.Sleep(time.Second)
-		backend.driver.runEvent(func(clock.Local) {
-			if string(core.payloads) != expected {
-				t.Errorf("the core got %q; expected %q", core.payloads, expected)
-			}
-		})
-	})
 }
 
 // startingCore is an orderingCore whose named channels are unchecked while isChecking.
@@ -100,8 +41,10 @@ func (core *startingCore) Submit(now clock.Local, submission outbox.Submission) 
 func TestSubmissionsAwaitTheStartInTheOrderOfTheirChannel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, backend, scripted := startBackend(t, nil)
-		core := &startingCore{orderingCore{probingCore: probingCore{scripted, 0}}, true}
+		core := &startingCore{orderingCore{scriptedCore: scripted}, true}
 		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
+		ctx, cancel := context.WithCancel(ctx)
+		cancel() // A closed connection cancels no submission.
 		for index, channel := range []string{"a", "a", "", "a"} {
 			go func() {
 				_, _ = backend.Submit(ctx, outbox.Submission{Payload: []byte{'0' + byte(index)}, Channel: channel}, time.Time{}, 0)
@@ -128,7 +71,7 @@ func (core *startingCore) CloseChannel(string) (outbox.ClosureID, error) {
 func TestClosureFollowsTheWaitingSubmissionsOfItsChannel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, backend, scripted := startBackend(t, nil)
-		core := &startingCore{orderingCore{probingCore: probingCore{scripted, 0}}, true}
+		core := &startingCore{orderingCore{scriptedCore: scripted}, true}
 		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
 		waiting := outbox.Submission{Payload: []byte("0"), Channel: "a"}
 		go func() { _, _ = backend.Submit(ctx, waiting, time.Time{}, 0) }()
@@ -149,7 +92,7 @@ func TestDraftFromBeforeTheStartIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, backend, scripted := startBackend(t, nil)
 		backend.conversationLog = &conversation.Log{}
-		core := &startingCore{orderingCore{probingCore: probingCore{scripted, 0}}, true}
+		core := &startingCore{orderingCore{scriptedCore: scripted}, true}
 		backend.driver.runEvent(func(clock.Local) { backend.driver.core = core })
 		go func() { _, _ = backend.Submit(ctx, outbox.Submission{Channel: "a"}, time.Time{}, 0) }()
 		time.AfterFunc(2*time.Second, func() { backend.driver.runEvent(func(clock.Local) { core.isChecking = false }) })
