@@ -69,7 +69,7 @@ func findSecrets(t *testing.T, node devnet.Node, secrets []secret) []string {
 	contentByPath["the decrypted outbox"] = decrypted
 	for path, content := range contentByPath {
 		for _, candidate := range secrets {
-			isExempt := candidate.isPublic && (strings.HasPrefix(path, "data/inbox/") || path == "data/directory.db")
+			isExempt := candidate.isPublic && (strings.HasPrefix(path, "data/inbox/") || path == "data/directory.db" || strings.HasPrefix(path, "data/directory.index/"))
 			if !isExempt && slices.ContainsFunc(listEncodings(candidate.value[:16]), func(encoded []byte) bool { return bytes.Contains(content, encoded) }) {
 				found[candidate.name] = true
 			}

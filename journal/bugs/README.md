@@ -301,7 +301,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The empty form gave a sent tip back](inbox-undo-restores-sent-tip.md)
 - [Six visible inbox windows hung sending](inbox-windows-exhaust-connections.md)
 - [`catching_up` was false while the log was incomplete](incomplete-log-reported-as-complete.md)
-- [Partly open: the directories' index grows forever](index-grows-forever.md)
+- [The directories' index grew forever](index-grows-forever.md)
 - [The search index could lose one tip of a channel](index-loses-highest-posting.md)
 - [An interrupted transfer of the index started again](index-transfer-restarts.md)
 - [A refused `init` made a restored backup revive its cancelled invitations](init-hides-restoration.md)

@@ -158,7 +158,7 @@ func (network *fakeNetwork) appendCheckpoint(relay *fakeRelay, branch byte) {
 	}
 	header := chain.Header{
 		Epoch: relay.epoch.ID(), Height: previous.Height + 1, Previous: previous.ComputeHash(), HistoryHash: previous.ExtendHistoryHash(),
-		Listed: chain.Range{First: previous.Listed.End}, IndexHash: chain.ExtendIndexHash(previous.IndexHash, message.ID{branch}, 0),
+		Listed: chain.Range{First: previous.Listed.End}, IndexHash: (&chain.IndexRecord{ID: message.ID{branch}}).ExtendHash(previous.IndexHash),
 		ReplicatedHeight: previous.Height, ReplicatedEnd: previous.Listed.End, ReplicatedHash: previous.ExtendHistoryHash(),
 	}
 	if network.withheld != nil && header.ReplicatedEnd > *network.withheld {

@@ -74,7 +74,7 @@ func (appointment Appointment) listPossibleIndexHolders(survey *Survey) (holders
 
 // coversIndex reports whether the report is that of directory, and shows the index of base.
 func (report Report) coversIndex(directory chain.Directory, base chain.Header) bool {
-	return report.Key == directory.Key && report.Index.First == base.IndexStart && report.Index.End >= base.Listed.End
+	return report.Key == directory.Key && chain.CoversIndex(report.Index, base.GetIndexSpan())
 }
 
 // isFetchingIndex reports whether directory belongs to epoch and finds no matching index on its disk, whatever positions that has.

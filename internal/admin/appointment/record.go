@@ -16,8 +16,8 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/directorydb"
 	"treecast/internal/host/diskio"
-	"treecast/internal/host/store"
 )
 
 // Names in the directory that holds a network's roster file.
@@ -89,7 +89,7 @@ func (record Record) CreateFirstEpoch(operator keys.OperatorPrivate, members []F
 	var directories []chain.Directory
 	for _, member := range members {
 		if member.DataDir != "" {
-			if err := store.CreateDirectoryDatabase(member.DataDir, member.KeySeed); err != nil {
+			if err := directorydb.Create(member.DataDir, member.KeySeed); err != nil {
 				return err
 			}
 		}

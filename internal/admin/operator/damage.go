@@ -144,7 +144,7 @@ func (operator *Operator) loadRegistry(opened *registry, file *os.File) error {
 	}
 	isChecked := isUnchanged(operator.checkedFile, info) && time.Since(operator.checkedAt) < integrityCheckInterval
 	if !isChecked || opened.transaction.Writable() {
-		if err := boltpage.CheckFile(opened.transaction, file, nil); err != nil {
+		if err := boltpage.CheckFile(opened.transaction, file, boltpage.RefuseEmptyBuckets); err != nil {
 			operator.checkedFile = nil
 			return fmt.Errorf("%w: %w", errDamaged, err)
 		}

@@ -17,8 +17,6 @@ const (
 	entryCost = 500 * time.Microsecond
 	// proposedBodyCost keeps one follower's proposals to a quarter of the verdicts that the chain can give.
 	proposedBodyCost = 500 * time.Microsecond
-	// indexChunkCost applies to each attempt to answer an index request, instead of the others. A request waits for it.
-	indexChunkCost = 40 * time.Millisecond
 	// maxMessageCredit is the work that a peer can save up.
 	maxMessageCredit = time.Second
 )

@@ -65,6 +65,9 @@ type cluster struct {
 	// filter, if not nil, returns the payload to deliver in place of a directory's message, or nil.
 	filter            func(from, to *host, payload []byte) []byte
 	allowsRaftFailure bool
+	// maxInflightSize bounds the bytes on a link. It is the transport's backlog by default, although a link also has bytes on the wire.
+	maxInflightSize int
+	hastensExpiry   bool
 
 	checkpoints          map[chain.Height]certification
 	head                 chain.Header
@@ -165,6 +168,9 @@ func (c *cluster) startHost(h *host) {
 		SetPeers:         func(peers []roster.Index) { h.peers = peers },
 		Send:             func(peer roster.Index, payload []byte) bool { return c.sendMessage(h, c.hosts[peer], payload) },
 	})
+	if c.hastensExpiry {
+		h.HastenExpiry()
+	}
 }
 
 // crashHost loses a random suffix of the unsynced writes.
@@ -230,7 +236,7 @@ func (c *cluster) sendMessage(from, to *host, payload []byte) bool {
 	}
 	c.trace.Write(payload)
 	c.sentSize += len(payload)
-	if from.inflightSizes[to] += len(payload); from.inflightSizes[to] > 1<<20 || len(payload) > wire.MaxDirectoryMessageSize {
+	if from.inflightSizes[to] += len(payload); from.inflightSizes[to] > cmp.Or(c.maxInflightSize, 1<<20) || len(payload) > wire.MaxDirectoryMessageSize {
 		c.Fatalf("a message of %d bytes makes %d in flight", len(payload), from.inflightSizes[to])
 	}
 	delay := getDelay(from.self, to.self)

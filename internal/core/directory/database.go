@@ -1,80 +1,104 @@
 package directory
 
 import (
-	"bytes"
-	"encoding/binary"
+	"maps"
+	"slices"
+
+	"treecast/internal/format/chain"
 )
 
-// The first byte of each key in Storage. docs/disk-format.md describes the values.
-const (
-	prefixEntry      = 'e'
-	prefixGroup      = 'g'
-	prefixHardState  = 'h'
-	prefixID         = 'i'
-	prefixIndexHash  = 'k'
-	prefixSnapshot   = 'n'
-	prefixPosition   = 'p'
-	prefixIndexRange = 'r'
-	prefixSuccessor  = 's'
-)
-
-func getNumberKey[Number ~uint64](prefix byte, number Number) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), uint64(number))
-}
-
-// database is a Storage whose reads see all writes, durable or not.
+// database is a Storage whose reads of the index see all writes, durable or not.
 type database struct {
 	storage                   Storage
 	writtenCount, syncedCount uint64
-	// unsynced has the batches after syncedCount, and overlay their latest value of each key.
-	unsynced [][]Change
-	overlay  map[string]unsyncedValue
-	// unsyncedSize is the size of the values in unsynced.
-	unsyncedSize int
+	// unsynced has the writes after syncedCount.
+	unsynced []unsyncedWrite
+	// unsyncedSize is the size of their values, and unsyncedRecordCount the number of their records.
+	unsyncedSize, unsyncedRecordCount int
 }
 
-type unsyncedValue struct {
-	value       []byte
-	batchNumber uint64
+type unsyncedWrite struct {
+	size   int
+	chunks []IndexChunk
+	// positions has the keys of chunks. The first lookup creates it, because a transfer needs none.
+	positions map[IndexKey]chain.Position
+}
+
+func (write *unsyncedWrite) countRecords() (count int) {
+	for _, chunk := range write.chunks {
+		count += len(chunk.Records)
+	}
+	return count
+}
+
+func (write *unsyncedWrite) findPosition(key IndexKey) (position chain.Position, isFound bool) {
+	if write.positions == nil && len(write.chunks) > 0 {
+		write.positions = make(map[IndexKey]chain.Position, write.countRecords())
+		for _, chunk := range write.chunks {
+			maps.Insert(write.positions, chunk.ListKeys())
+		}
+	}
+	position, isFound = write.positions[key]
+	return position, isFound
+}
+
+func (db *database) addUnsynced(write unsyncedWrite) {
+	db.writtenCount++
+	db.unsynced, db.unsyncedSize, db.unsyncedRecordCount = append(db.unsynced, write), db.unsyncedSize+write.size, db.unsyncedRecordCount+write.countRecords()
 }
 
 func (db *database) writeBatch(batch []Change) {
 	if len(batch) == 0 {
 		return
 	}
-	db.writtenCount++
+	size := 0
 	for _, change := range batch {
-		db.overlay[string(change.Key)] = unsyncedValue{change.Value, db.writtenCount}
-		db.unsyncedSize += len(change.Value)
+		size += len(change.Value)
 	}
-	db.unsynced = append(db.unsynced, batch)
+	db.addUnsynced(unsyncedWrite{size: size})
 	db.storage.Write(batch)
 }
 
-func (db *database) readValue(key []byte) ([]byte, error) {
-	if unsynced, exists := db.overlay[string(key)]; exists {
-		return unsynced.value, nil
-	}
-	return db.storage.Get(key)
+func (db *database) writeIndex(write IndexWrite) {
+	db.addUnsynced(unsyncedWrite{chunks: write.Chunks})
+	db.storage.WriteIndex(write)
 }
 
-// readNumbered returns the values of the count numbers from first on under prefix, with nil for an absent one.
-func (db *database) readNumbered(prefix byte, first uint64, count int) ([][]byte, error) {
-	stored, err := db.storage.ReadRange(getNumberKey(prefix, first), getNumberKey(prefix, first+uint64(count)))
+// findPosition returns the position within span whose record has key.
+func (db *database) findPosition(key IndexKey, span chain.Range) (position chain.Position, isFound bool, err error) {
+	stored, err := db.storage.FindPositions(key)
 	if err != nil {
-		return nil, err
+		return 0, false, err
 	}
-	values := make([][]byte, count)
-	for offset := range values {
-		key := getNumberKey(prefix, first+uint64(offset))
-		if len(stored) > 0 && bytes.Equal(stored[0].Key, key) {
-			values[offset], stored = stored[0].Value, stored[1:]
+	positions := slices.Clone(stored)
+	for index := range db.unsynced {
+		write := &db.unsynced[index]
+		for _, chunk := range write.chunks {
+			positions = slices.DeleteFunc(positions, chunk.GetSpan().Contains)
 		}
-		if unsynced, exists := db.overlay[string(key)]; exists {
-			values[offset] = unsynced.value
+		if position, isFound := write.findPosition(key); isFound {
+			positions = append(positions, position)
 		}
 	}
-	return values, nil
+	if index := slices.IndexFunc(positions, span.Contains); index >= 0 {
+		return positions[index], true, nil
+	}
+	return 0, false, nil
+}
+
+// readIndex is Storage.ReadIndex.
+func (db *database) readIndex(span chain.Range) (IndexChunk, error) {
+	chunk, err := db.storage.ReadIndex(span)
+	if err != nil || db.unsyncedRecordCount == 0 {
+		return chunk, err
+	}
+	chunk.Records = slices.Clone(chunk.Records)
+	for _, write := range db.unsynced {
+		for _, written := range write.chunks {
+			chunk.CopyFrom(&written)
+		}
+	}
+	return chunk, nil
 }
 
 func (db *database) isSynced() bool { return len(db.unsynced) == 0 }
@@ -82,11 +106,7 @@ func (db *database) isSynced() bool { return len(db.unsynced) == 0 }
 func (db *database) updateSyncedCount() {
 	for !db.isSynced() && db.syncedCount < db.storage.CountSynced() {
 		db.syncedCount++
-		for _, change := range db.unsynced[0] {
-			if db.unsyncedSize -= len(change.Value); db.overlay[string(change.Key)].batchNumber == db.syncedCount {
-				delete(db.overlay, string(change.Key))
-			}
-		}
-		db.unsynced[0], db.unsynced = nil, db.unsynced[1:]
+		db.unsyncedSize, db.unsyncedRecordCount = db.unsyncedSize-db.unsynced[0].size, db.unsyncedRecordCount-db.unsynced[0].countRecords()
+		db.unsynced[0], db.unsynced = unsyncedWrite{}, db.unsynced[1:]
 	}
 }

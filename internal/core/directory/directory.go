@@ -2,11 +2,12 @@
 //
 // Pooled messages (propose.go) and signed reports (poll.go, seal.go) enter a raft log (consensus.go, election.go,
 // suspicion.go, raftlog.go, snapshot.go). The sequencer turns that log into checkpoints (sequencer.go, verdict.go, report.go,
-// floor.go, index.go), which a quorum signs (sign.go). These invariants hold:
+// floor.go, index.go), which a quorum signs (sign.go). A new directory fetches the index (transfer.go, indexserver.go). These invariants hold:
 //
 //   - A checkpoint is a function of the epoch and the committed log alone.
 //   - A directory signs only after its bodies and the commit index are durable, and so once per height.
 //   - State from a peer, whether a snapshot or the index, is used only if it matches a signed hash.
+//   - The index forgets a listing only after no version of its message can be listed any more (chain.RenewalHours).
 //   - An entry is deleted only after most relays and this node's inbox have stored what it lists.
 //   - A peer causes work, memory and replies only at a bounded rate (budget.go).
 package directory
@@ -84,6 +85,7 @@ type Config struct {
 type Directory struct {
 	Config
 	network keys.NetworkID
+	limits  expiryLimits
 	// now is the time of the latest event.
 	now       clock.Instant
 	mayReport bool
@@ -96,8 +98,8 @@ type Directory struct {
 	index *listingIndex
 	epoch *chain.Epoch
 	peers []roster.Index
-	// indexRequests is indexed like peers.
-	indexRequests []indexRequest
+	// indexPeers is indexed like peers.
+	indexPeers []indexPeer
 	// group is nil unless this node is a working directory of epoch.
 	group    *group
 	reopenAt clock.Local
@@ -136,7 +138,7 @@ var (
 
 // New returns a Directory that reads its storage at the first Tick.
 func New(config Config) *Directory {
-	return &Directory{Config: config, network: config.Inbox.Roster.NetworkID()}
+	return &Directory{Config: config, network: config.Inbox.Roster.NetworkID(), limits: protocolLimits}
 }
 
 // Tick runs everything that is due. Call it several times a second, and no later than NextTick.
@@ -201,15 +203,10 @@ func (directory *Directory) openDatabase() bool {
 	if directory.db != nil || directory.Storage == nil || directory.Storage.GetKey() == nil {
 		return directory.db != nil
 	}
-	value, err := directory.Storage.Get([]byte{prefixIndexRange})
-	if directory.recordResult(err); err != nil {
-		return false
-	}
 	count := directory.Storage.CountSynced()
 	directory.key = directory.Storage.GetKey()
-	directory.db = &database{storage: directory.Storage, writtenCount: count, syncedCount: count, overlay: map[string]unsyncedValue{}}
-	directory.index = &listingIndex{db: directory.db}
-	directory.index.restoreRanges(value)
+	directory.db = &database{storage: directory.Storage, writtenCount: count, syncedCount: count}
+	directory.index = &listingIndex{directory.db, directory.Storage.GetIndexExtent()}
 	return true
 }
 
@@ -237,10 +234,7 @@ func (directory *Directory) followEpoch() {
 	}
 	if directory.db.updateSyncedCount(); signer != noSigner && directory.db.isSynced() && directory.now.Local >= directory.reopenAt {
 		opened, err := openGroup(directory, signer)
-		if directory.recordResult(err); !directory.isReading {
-			directory.reopenAt = directory.now.Local.Add(requestTimeout)
-		}
-		if err == nil {
+		if directory.problem, directory.reopenAt = err, directory.now.Local.Add(requestTimeout); err == nil {
 			directory.group = opened
 		}
 	}
@@ -265,7 +259,7 @@ func (directory *Directory) updatePeers(isAppointed bool) {
 		}
 	}
 	if !slices.Equal(peers, directory.peers) {
-		directory.peers, directory.indexRequests = slices.Clone(peers), make([]indexRequest, len(peers))
+		directory.peers, directory.indexPeers = slices.Clone(peers), make([]indexPeer, len(peers))
 		directory.SetPeers(directory.peers)
 	}
 }
@@ -285,12 +279,12 @@ func (directory *Directory) HandleMessage(now clock.Instant, from roster.Index, 
 	directory.now = now
 	switch g := directory.group; {
 	case kind == kindIndexRequest:
-		directory.handleIndexRequest(slices.Index(directory.peers, from), reader.Remaining)
+		directory.indexPeers[slices.Index(directory.peers, from)].handleRequest(reader.Remaining)
 	case g == nil || g.failure != nil:
 	case kind == kindIndexChunk:
-		if budget := &directory.indexRequests[slices.Index(directory.peers, from)].chunkBudget; !budget.isInDebt(now.Local) {
+		if budget := &directory.indexPeers[slices.Index(directory.peers, from)].chunkBudget; !budget.isInDebt(now.Local) {
 			budget.chargeCost(now.Local, messageCost+getSizeCost(len(payload)), maxMessageCredit)
-			g.handleIndexChunk(reader.Remaining)
+			g.handleIndexChunk(from, reader.Remaining)
 		}
 	case findSigner(g.directories, from) != noSigner:
 		g.handleMessage(findSigner(g.directories, from), kind, reader.Remaining)
@@ -300,7 +294,7 @@ func (directory *Directory) HandleMessage(now clock.Instant, from roster.Index, 
 // GetStatus describes the directory as of the latest Tick.
 func (directory *Directory) GetStatus() (status Status) {
 	if directory.index != nil {
-		status.Index = directory.index.stored
+		status.Index = directory.index.Stored
 	}
 	status.IsRestoring = directory.db == nil && directory.problem == nil && directory.Storage != nil && directory.Storage.GetKey() != nil
 	epoch := directory.Inbox.Chain.Epoch()
@@ -309,7 +303,7 @@ func (directory *Directory) GetStatus() (status Status) {
 	}
 	status.IsAppointed, status.Problem = true, directory.problem
 	switch g := directory.group; {
-	case status.Problem != nil || directory.now == clock.Instant{} || directory.db == nil && directory.isReading:
+	case status.Problem != nil || directory.now == clock.Instant{}:
 	case directory.key == nil || directory.findOwnSigner(epoch.GetTerm()) == noSigner:
 		status.Problem = errKeyLost
 	case g != nil && !g.hasIndex():

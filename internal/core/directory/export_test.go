@@ -122,7 +122,7 @@ func (directory *Directory) EncodeRequests() map[string][]byte {
 		}
 	}
 	return map[string][]byte{
-		"index":    g.encodeMessage(kindIndexRequest, chain.Range{End: indexChunkLength}),
+		"index":    g.encodeMessage(kindIndexRequest, chain.Range{End: chain.IndexChunkLength}),
 		"snapshot": g.encodeMessage(kindSnapshotRequest, snapshotCursor{RaftIndex: g.log.snapshotIndex}),
 		"bodies":   codec.AppendList(g.encodeMessage(kindBodyRequest, largest.GetIndex()), offsets),
 	}
@@ -135,3 +135,8 @@ func (directory *Directory) EncodeIncompleteAppend(termIncrement uint64) []byte 
 }
 
 func IsRegistryChange(payload []byte) bool { return messageKind(payload[0]) == kindRegistryChange }
+
+// HastenExpiry lowers the index's least length to one chunk, and closes hours after 10 heights.
+func (directory *Directory) HastenExpiry() {
+	directory.limits = expiryLimits{chain.IndexChunkLength, 10}
+}

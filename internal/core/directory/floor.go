@@ -116,8 +116,8 @@ func (s *state) advanceFloor() {
 	}
 }
 
-// closeHours closes an hour chain.HourClosingDelay heights after Time has passed its expiry.
-func (s *state) closeHours() {
+// closeHours closes an hour delay heights after Time has passed its expiry.
+func (s *state) closeHours(delay chain.Height) {
 	header := &s.header
 	if len(s.closings) > 0 && s.closings[0].Height <= header.Height {
 		header.FirstOpenHour, s.closings = s.closings[0].FirstOpenHour, s.closings[1:]
@@ -128,6 +128,6 @@ func (s *state) closeHours() {
 		scheduledHour = s.closings[len(s.closings)-1].FirstOpenHour
 	}
 	if hour, lifetime := message.GetHour(header.Time), s.parameters.LifetimeHours; hour > scheduledHour+lifetime && len(s.closings) < maxClosingCount {
-		s.closings = append(s.closings, hourClosing{header.Height + chain.HourClosingDelay, hour - lifetime})
+		s.closings = append(s.closings, hourClosing{header.Height + delay, hour - lifetime})
 	}
 }

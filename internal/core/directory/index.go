@@ -3,165 +3,75 @@ package directory
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"treecast/internal/format/chain"
-	"treecast/internal/format/codec"
 	"treecast/internal/format/message"
 )
 
-// indexChunkLength is the distance between the positions whose running hash is stored, and so the unit of a transfer.
-const indexChunkLength = 4096
-
 var errDamaged = errors.New("the directory's database is damaged")
 
-// indexRecord is what chain.ExtendIndexHash covers of one listing.
-type indexRecord struct {
-	ID                  message.ID
-	PredecessorDistance chain.Position
-}
-
-// indexChunk is a run of records, with the running hash before the first.
-type indexChunk struct {
-	first        chain.Position
-	previousHash chain.Hash
-	records      []indexRecord
-}
-
-func (chunk *indexChunk) addListings(listings []chain.Listing) {
-	for _, listing := range listings {
-		chunk.records = append(chunk.records, indexRecord{listing.ID, listing.PredecessorDistance})
-	}
-}
-
-func (chunk *indexChunk) getEnd() chain.Position {
-	return chunk.first + chain.Position(len(chunk.records))
-}
-
-func (chunk *indexChunk) computeHash() chain.Hash {
-	hash := chunk.previousHash
-	for _, record := range chunk.records {
-		hash = chain.ExtendIndexHash(hash, record.ID, record.PredecessorDistance)
-	}
-	return hash
-}
-
-// getIndexSpan returns the positions that header.IndexHash covers.
-func getIndexSpan(header *chain.Header) chain.Range {
-	return chain.Range{First: header.IndexStart, End: header.Listed.End}
-}
-
-// getLastChunkStart returns the first position of the last chunk of span.
-func getLastChunkStart(span chain.Range) chain.Position {
-	return max(span.First, (max(span.End, 1)-1)/indexChunkLength*indexChunkLength)
-}
-
-// listingIndex is the permanent index of all listings. Nothing is deleted from it: a lookup names the span
-// that counts, and checks its result against the record at that position. So void and replayed listings are harmless.
+// listingIndex maps the listed IDs to their positions. A lookup names the span that counts, so void, replayed and expired records are harmless.
 type listingIndex struct {
 	db *database
-	// stored has the positions whose records and hashes form one chain.
-	stored chain.Range
-	// fetched lies above stored, and is zero unless a transfer was the last to write.
-	fetched fetchedRun
+	IndexExtent
 }
 
-// fetchedRun is a run of whole chunks that a transfer has stored, with the running hashes at its two ends.
-type fetchedRun struct {
-	chain.Range
-	FirstHash, EndHash chain.Hash
-}
-
-func (index *listingIndex) restoreRanges(value []byte) {
-	if reader := codec.NewReader(value, &index.stored); reader.HasMore() {
-		reader.ReadValues(&index.fetched)
-	}
-}
-
-func getIDKey(id message.ID) []byte { return append([]byte{prefixID}, id[:]...) }
-
-func (index *listingIndex) readRecord(position chain.Position) (indexRecord, error) {
-	value, err := index.db.readValue(getNumberKey(prefixPosition, position))
-	if err != nil {
-		return indexRecord{}, err
-	}
-	return decodeRecord(position, value)
-}
-
-func decodeRecord(position chain.Position, value []byte) (record indexRecord, err error) {
-	if !codec.Decode(value, record.ID[:], (*uint64)(&record.PredecessorDistance)) {
-		err = fmt.Errorf("%w: the index lacks position %d", errDamaged, position)
-	}
-	return record, err
-}
-
-// followKey returns the position under key and its record, or a zero record if that position is not in span.
-func (index *listingIndex) followKey(key []byte, span chain.Range) (position chain.Position, record indexRecord, err error) {
-	value, err := index.db.readValue(key)
-	if value != nil && codec.Decode(value, (*uint64)(&position)) && span.Contains(position) {
-		record, err = index.readRecord(position)
-	}
-	return position, record, err
+// getLastChunk returns the part of span after its last multiple of chain.IndexChunkLength.
+func getLastChunk(span chain.Range) chain.Range {
+	return chain.Range{First: max(span.First, (max(span.End, 1)-1)/chain.IndexChunkLength*chain.IndexChunkLength), End: span.End}
 }
 
 func (index *listingIndex) findPosition(id message.ID, span chain.Range) (position chain.Position, isListed bool, err error) {
-	position, record, err := index.followKey(getIDKey(id), span)
-	return position, record.ID == id, err
+	return index.db.findPosition(IndexKey{ID: id}, span)
 }
 
 func (index *listingIndex) hasSuccessor(predecessor chain.Position, span chain.Range) (bool, error) {
-	position, record, err := index.followKey(getNumberKey(prefixSuccessor, predecessor), span)
-	return record.PredecessorDistance > 0 && position-record.PredecessorDistance == predecessor, err
-}
-
-// writeChunk stores chunk and the new value of index.stored atomically.
-func (index *listingIndex) writeChunk(chunk indexChunk, stored chain.Range) {
-	index.writeFetchedChunk(chunk, stored, fetchedRun{})
-}
-
-// writeFetchedChunk also sets index.fetched.
-func (index *listingIndex) writeFetchedChunk(chunk indexChunk, stored chain.Range, fetched fetchedRun) {
-	ranges := codec.Append(nil, stored)
-	if !fetched.IsEmpty() {
-		ranges = codec.Append(ranges, &fetched)
-	}
-	batch := append(make([]Change, 0, 2*len(chunk.records)+2), Change{[]byte{prefixIndexRange}, ranges})
-	hash := chunk.previousHash
-	for offset, record := range chunk.records {
-		position := chunk.first + chain.Position(offset)
-		key := getNumberKey(prefixPosition, position)
-		batch = append(batch, Change{key, codec.Append(nil, record.ID[:], uint64(record.PredecessorDistance))}, Change{getIDKey(record.ID), key[1:]})
-		if record.PredecessorDistance > 0 {
-			batch = append(batch, Change{getNumberKey(prefixSuccessor, position-record.PredecessorDistance), key[1:]})
-		}
-		if hash = chain.ExtendIndexHash(hash, record.ID, record.PredecessorDistance); (position+1)%indexChunkLength == 0 {
-			batch = append(batch, Change{getNumberKey(prefixIndexHash, position+1), codec.Append(nil, hash)})
-		}
-	}
-	index.stored, index.fetched = stored, fetched
-	index.db.writeBatch(batch)
+	_, isFound, err := index.db.findPosition(IndexKey{Predecessor: predecessor}, span)
+	return isFound, err
 }
 
 func (index *listingIndex) coversSpan(span chain.Range) bool {
-	return span.IsEmpty() || span.First == index.stored.First && span.End <= index.stored.End
+	return chain.CoversIndex(index.Stored, span)
+}
+
+// setStored writes chunks, after which the index has the positions of stored and no others.
+func (index *listingIndex) setStored(stored chain.Range, chunks ...IndexChunk) {
+	index.IndexExtent = IndexExtent{Stored: stored}
+	index.db.writeIndex(IndexWrite{chunks, index.IndexExtent, stored.First})
+}
+
+// writeFetched stores the latest chunk of a transfer.
+func (index *listingIndex) writeFetched(chunk IndexChunk, fetched FetchedRun) {
+	index.IndexExtent = IndexExtent{index.Stored.Intersect(chain.Range{End: chunk.First}), fetched}
+	index.db.writeIndex(IndexWrite{Chunks: []IndexChunk{chunk}, Extent: index.IndexExtent})
+}
+
+// appendListings stores listings after a covered span, whose hash is previousHash, and returns the hash after them.
+func (index *listingIndex) appendListings(span chain.Range, previousHash chain.Hash, listings []chain.Listing, checkpointHour message.Hour) chain.Hash {
+	var chunks []IndexChunk
+	if !span.IsEmpty() {
+		span.First = index.Stored.First
+	}
+	for len(listings) > 0 {
+		chunk := IndexChunk{span.End, previousHash, make([]chain.IndexRecord, min(len(listings), int(chain.IndexChunkLength-span.End%chain.IndexChunkLength)))}
+		for offset := range chunk.Records {
+			chunk.Records[offset] = chain.IndexRecord{ID: listings[offset].ID, PredecessorDistance: listings[offset].PredecessorDistance, CheckpointHour: checkpointHour}
+		}
+		chunks, listings, span.End, previousHash = append(chunks, chunk), listings[len(chunk.Records):], chunk.GetSpan().End, chunk.ComputeHash()
+	}
+	index.setStored(span, chunks...)
+	return previousHash
 }
 
 // readLastChunk returns the last chunk of a span that the index covers.
-func (index *listingIndex) readLastChunk(span chain.Range) (indexChunk, error) {
-	chunk := indexChunk{first: getLastChunkStart(span)}
-	if chunk.first > span.First {
-		value, err := index.db.readValue(getNumberKey(prefixIndexHash, chunk.first))
-		if err != nil {
-			return chunk, err
-		}
-		copy(chunk.previousHash[:], value)
+func (index *listingIndex) readLastChunk(span chain.Range) (IndexChunk, error) {
+	if span.IsEmpty() {
+		return IndexChunk{First: span.First}, nil
 	}
-	values, err := index.db.readNumbered(prefixPosition, uint64(chunk.first), int(span.End-chunk.first))
-	for _, value := range values {
-		record, err := decodeRecord(chunk.getEnd(), value)
-		if err != nil {
-			return chunk, err
-		}
-		chunk.records = append(chunk.records, record)
+	chunk, err := index.db.readIndex(getLastChunk(span))
+	if offset := slices.Index(chunk.Records, chain.IndexRecord{}); offset >= 0 {
+		err = fmt.Errorf("%w: the index lacks position %d", errDamaged, chunk.First+chain.Position(offset))
 	}
 	return chunk, err
 }
@@ -175,5 +85,35 @@ func (index *listingIndex) matchesHash(span chain.Range, expected chain.Hash) (b
 	if errors.Is(err, errDamaged) {
 		return false, nil
 	}
-	return err == nil && chunk.computeHash() == expected, err
+	return err == nil && chunk.ComputeHash() == expected, err
+}
+
+// findIndexStart returns the IndexStart that header permits. It is a function of header and of the records that its IndexHash covers.
+func (index *listingIndex) findIndexStart(header *chain.Header, minLength chain.Position) (chain.Position, error) {
+	const length = chain.IndexChunkLength
+	start, limit := header.IndexStart, min(header.Floor, max(header.Listed.First, minLength)-minLength)
+	for low, high := start/length+1, limit/length+1; low < high; {
+		middle := (low + high) / 2
+		last := middle*length + minLength - 1
+		chunk, err := index.readLastChunk(chain.Range{First: last, End: last + 1})
+		if err != nil {
+			return 0, err
+		}
+		switch hour := chunk.Records[0].CheckpointHour; {
+		case hour == 0: // It expires with a later record that has an hour.
+			low = middle + 1
+		case header.MayExpireIndex(hour):
+			start, low = middle*length, middle+1
+		default:
+			high = middle
+		}
+	}
+	return start, nil
+}
+
+// deleteBefore lets the storage delete the records before an earlier IndexStart.
+func (index *listingIndex) deleteBefore(start chain.Position) {
+	if start > index.Stored.First && start <= index.Stored.End {
+		index.setStored(chain.Range{First: start, End: index.Stored.End})
+	}
 }

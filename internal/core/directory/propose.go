@@ -177,7 +177,7 @@ func (g *group) selectBodies(maxCount, maxSize int) (bodies []*message.Message) 
 
 // isListedFrom reports whether id has a position from first on. It is false if the index cannot be read.
 func (g *group) isListedFrom(id message.ID, first chain.Position) bool {
-	position, isListed, _ := g.index.findPosition(id, getIndexSpan(&g.sequencer.state.header))
+	position, isListed, _ := g.index.findPosition(id, g.sequencer.state.header.GetIndexSpan())
 	return isListed && position >= first
 }
 

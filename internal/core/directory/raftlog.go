@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,6 +22,16 @@ const (
 	// initialTerm is the raft term of a new group, in which nobody leads.
 	initialTerm = 1
 )
+
+// The first byte of each key in Storage. docs/disk-format.md describes the values.
+const (
+	prefixEntry     = 'e'
+	prefixGroup     = 'g'
+	prefixHardState = 'h'
+	prefixSnapshot  = 'n'
+)
+
+func getEntryKey(index uint64) []byte { return codec.Append([]byte{prefixEntry}, index) }
 
 // groupRecord names the epoch to which the stored raft state belongs.
 type groupRecord struct {
@@ -41,28 +52,20 @@ type raftLog struct {
 
 // loadRaftLog returns the log of epoch, and discards the state of an earlier one. All writes must be synced.
 func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLog, error) {
-	groupValue, groupErr := db.readValue([]byte{prefixGroup})
-	snapshotValue, snapshotErr := db.readValue([]byte{prefixSnapshot})
-	hardStateValue, hardStateErr := db.readValue([]byte{prefixHardState})
-	if err := errors.Join(groupErr, snapshotErr, hardStateErr); err != nil {
-		return nil, err
-	}
-	entries, err := readEntries(db)
-	if err != nil {
-		return nil, err
-	}
+	values := db.storage.ListValues()
+	groupValue, snapshotValue, hardStateValue, entries := findValue(values, prefixGroup), findValue(values, prefixSnapshot), findValue(values, prefixHardState), decodeEntries(values)
 	var stored groupRecord
 	switch expected := (groupRecord{epoch.ID(), sha256.Sum256(epoch.Bytes())}); {
 	case hardStateValue != nil && !codec.Decode(groupValue, &stored):
 		return nil, fmt.Errorf("%w: its raft state names no epoch", errDamaged)
 	case stored.Epoch < expected.Epoch:
 		if epoch.IndexSource == chain.IndexFromFloor {
-			index.writeChunk(indexChunk{}, chain.Range{First: epoch.Base.Floor, End: epoch.Base.Floor})
+			index.setStored(chain.Range{First: epoch.Base.Floor, End: epoch.Base.Floor})
 		}
 		snapshotValue, hardStateValue = codec.Append(nil, []uint64{1, initialTerm}), codec.Append(nil, []uint64{initialTerm, raft.None, 1})
 		batch := []Change{{[]byte{prefixGroup}, codec.Append(nil, expected)}, {[]byte{prefixSnapshot}, snapshotValue}, {[]byte{prefixHardState}, hardStateValue}}
 		for _, entry := range entries {
-			batch = append(batch, Change{Key: getNumberKey(prefixEntry, entry.GetIndex())})
+			batch = append(batch, Change{Key: getEntryKey(entry.GetIndex())})
 		}
 		db.writeBatch(batch)
 		entries = nil
@@ -73,17 +76,22 @@ func loadRaftLog(db *database, index *listingIndex, epoch *chain.Epoch) (*raftLo
 	return log, log.restoreState(snapshotValue, hardStateValue, entries)
 }
 
-func readEntries(db *database) (entries []*raftpb.Entry, err error) {
-	stored, err := db.storage.ReadRange([]byte{prefixEntry}, []byte{prefixEntry + 1})
-	for _, entry := range stored {
-		var index, term uint64
-		reader := codec.NewReader(entry.Value)
-		if reader.ReadValues(&term); reader.Err != nil || !codec.Decode(entry.Key[1:], &index) {
-			break
-		}
-		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: reader.Remaining})
+func findValue(values []Change, prefix byte) []byte {
+	if index := slices.IndexFunc(values, func(value Change) bool { return value.Key[0] == prefix }); index >= 0 {
+		return values[index].Value
 	}
-	return entries, err
+	return nil
+}
+
+// decodeEntries skips the other keys. The entries share their data with values.
+func decodeEntries(values []Change) (entries []*raftpb.Entry) {
+	for _, value := range values {
+		var index, term uint64
+		if reader := codec.NewReader(value.Value, &term); value.Key[0] == prefixEntry && reader.Err == nil && codec.Decode(value.Key[1:], &index) {
+			entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: reader.Remaining})
+		}
+	}
+	return entries
 }
 
 func (log *raftLog) restoreState(snapshotValue, hardStateValue []byte, entries []*raftpb.Entry) error {
@@ -127,7 +135,7 @@ func (log *raftLog) listEntries(first, last uint64) []*raftpb.Entry {
 func (log *raftLog) deleteEntries(first, last uint64) (batch []Change) {
 	log.size -= sumEntrySizes(log.listEntries(first, last))
 	for index := first; index <= last; index++ {
-		batch = append(batch, Change{Key: getNumberKey(prefixEntry, index)})
+		batch = append(batch, Change{Key: getEntryKey(index)})
 	}
 	return batch
 }
@@ -150,9 +158,10 @@ func (log *raftLog) storeAppend(request *raftpb.Message) (err error) {
 		log.size += sumEntrySizes(entries) - sumEntrySizes(log.listEntries(first, min(last, log.lastIndex)))
 		batch = append(batch, log.deleteEntries(last+1, log.lastIndex)...)
 		for _, entry := range entries {
-			batch = append(batch, Change{getNumberKey(prefixEntry, entry.GetIndex()), codec.Append(nil, entry.GetTerm(), entry.GetData())})
+			batch = append(batch, Change{getEntryKey(entry.GetIndex()), codec.Append(nil, entry.GetTerm(), entry.GetData())})
 		}
-		log.lastIndex, err = last, errors.Join(err, log.Append(entries))
+		// The storage keeps its values in memory, so one copy of the data serves both.
+		log.lastIndex, err = last, errors.Join(err, log.Append(decodeEntries(batch[len(batch)-len(entries):])))
 	}
 	if request.GetTerm() != 0 {
 		batch = append(batch, Change{[]byte{prefixHardState}, codec.Append(nil, request.GetTerm(), request.GetVote(), request.GetCommit())})

@@ -15,19 +15,33 @@ import (
 const (
 	// entryBodies precedes messages, each as a byte list.
 	entryBodies byte = iota + 1
-	// entrySeal precedes a list of signedReport, and ends a checkpoint.
-	entrySeal
+	// entryUndatedSeal is the entrySeal in the stored log of a release without expiry. Its checkpoint's index records get no hour.
+	entryUndatedSeal
 	// entryImport precedes the signature of a batch of the import, and that batch.
 	entryImport
 	// entryRegistryChange precedes a chain.RegistryChange.
 	entryRegistryChange
+	// entrySeal precedes a list of signedReport, and ends a checkpoint.
+	entrySeal
 )
+
+// expiryIntervalHours is the distance between the values of FirstOpenHour at which the index expires.
+const expiryIntervalHours = 24
+
+// expiryLimits are the protocol's constants, except in tests.
+type expiryLimits struct {
+	minIndexLength   chain.Position
+	hourClosingDelay chain.Height
+}
+
+var protocolLimits = expiryLimits{chain.MinIndexLength, chain.HourClosingDelay}
 
 // sequencer computes checkpoints as a pure function of the epoch and the committed log. It ignores invalid inputs.
 type sequencer struct {
 	network keys.NetworkID
 	epoch   *chain.Epoch
 	index   *listingIndex
+	limits  *expiryLimits
 	state   *state
 	// arrivals are the messages since the last checkpoint.
 	arrivals []*message.Message
@@ -54,11 +68,11 @@ func (seq *sequencer) applyEntry(data []byte) (*chain.Checkpoint, []*message.Mes
 		seq.applyImport(data[1:])
 	case data[0] == entryBodies && !seq.state.header.Import.IsOpen:
 		seq.arrivals = append(seq.arrivals, seq.parseBodies(data[1:], seq.getArrivalLimit()-len(seq.arrivals))...)
-	case data[0] == entrySeal:
+	case data[0] == entrySeal || data[0] == entryUndatedSeal:
 		reader := codec.NewReader(data[1:])
 		if reports := codec.ReadList[signedReport](reader); reader.Finish() == nil && len(reports) <= chain.MaxDirectoryCount {
 			if next := seq.startCheckpoint(seq.selectAuthentic(reports)); next != nil {
-				return seq.finishCheckpoint(next)
+				return seq.finishCheckpoint(next, data[0] == entrySeal)
 			}
 		}
 	}
@@ -113,7 +127,7 @@ func (seq *sequencer) judgeArrivals(next *state) (*verdictBuilder, error) {
 
 // startReads starts the lookups of all arrivals, so that the next attempts do not await them one by one.
 func (seq *sequencer) startReads() {
-	span := getIndexSpan(&seq.state.header)
+	span := seq.state.header.GetIndexSpan()
 	for _, kept := range seq.state.orphans {
 		_, _, _ = seq.index.findPosition(kept.body.ID(), span)
 	}
@@ -127,7 +141,7 @@ func (seq *sequencer) startReads() {
 	}
 }
 
-func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*message.Message, error) {
+func (seq *sequencer) finishCheckpoint(next *state, isDated bool) (*chain.Checkpoint, []*message.Message, error) {
 	header := &next.header
 	verdicts, err := seq.judgeArrivals(next)
 	if errors.Is(err, ErrReadPending) {
@@ -136,12 +150,7 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	if err != nil {
 		return nil, nil, err
 	}
-	if header.SetVerdicts(verdicts.listings, verdicts.rejections); len(verdicts.listings) > 0 {
-		chunk := indexChunk{first: header.Listed.First, previousHash: header.IndexHash}
-		chunk.addListings(verdicts.listings)
-		header.IndexHash = chunk.computeHash()
-		seq.index.writeChunk(chunk, getIndexSpan(header))
-	}
+	header.SetVerdicts(verdicts.listings, verdicts.rejections)
 	added := segment{
 		Height: header.Height, End: header.Listed.End, Hash: header.ExtendHistoryHash(),
 		FirstTime: header.Time, Time: header.Time, LoggedUntil: seq.imported.last.LoggedUntil,
@@ -164,7 +173,10 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	if seq.state.header.Import.IsOpen { // The import is no load, and none of its messages expires meanwhile.
 		arrivalCount = 0
 	} else {
-		next.closeHours()
+		next.closeHours(seq.limits.hourClosingDelay)
+	}
+	if err := seq.updateIndex(header, verdicts.listings, isDated); err != nil {
+		return nil, nil, err
 	}
 	next.updateLiveness(seq.epoch.GetTerm().Directories)
 	if next.flood.UpdatedAt == 0 {
@@ -181,6 +193,21 @@ func (seq *sequencer) finishCheckpoint(next *state) (*chain.Checkpoint, []*messa
 	checkpoint := chain.NewCheckpoint(*header, verdicts.listings, verdicts.rejections)
 	next.header, seq.state, seq.arrivals, seq.imported = checkpoint.Header, next, nil, pendingImport{}
 	return checkpoint, verdicts.bodies, nil
+}
+
+// updateIndex stores the listings of header, and sets its IndexStart and IndexHash. An error changes nothing.
+func (seq *sequencer) updateIndex(header *chain.Header, listings []chain.Listing, isDated bool) (err error) {
+	previous, checkpointHour := &seq.state.header, message.Hour(0)
+	if isDated {
+		checkpointHour = message.GetHour(header.Time)
+	}
+	if header.FirstOpenHour/expiryIntervalHours > previous.FirstOpenHour/expiryIntervalHours {
+		header.IndexStart, err = seq.index.findIndexStart(header, seq.limits.minIndexLength)
+	}
+	if err == nil && len(listings) > 0 {
+		header.IndexHash = seq.index.appendListings(previous.GetIndexSpan(), previous.IndexHash, listings, checkpointHour)
+	}
+	return err
 }
 
 // parseBodies returns the valid messages among the first maxCount of a sequence of byte lists. They refer to encoded.

@@ -19,16 +19,21 @@ import (
 	"treecast/internal/testutil/messagetest"
 )
 
-// unsyncedStorage never syncs, so the database keeps all values in memory.
+// unsyncedStorage never syncs, so the database keeps all records in memory.
 type unsyncedStorage struct {
 	Storage
 	readErr error
 }
 
-func (storage *unsyncedStorage) ReadRange(_, _ []byte) ([]Change, error) { return nil, storage.readErr }
+func (*unsyncedStorage) WriteIndex(IndexWrite) {}
 
-func (*unsyncedStorage) Write([]Change)                     {}
-func (storage *unsyncedStorage) Get([]byte) ([]byte, error) { return nil, storage.readErr }
+func (storage *unsyncedStorage) FindPositions(IndexKey) ([]chain.Position, error) {
+	return nil, storage.readErr
+}
+
+func (storage *unsyncedStorage) ReadIndex(span chain.Range) (IndexChunk, error) {
+	return IndexChunk{First: span.First, Records: make([]chain.IndexRecord, span.Count())}, storage.readErr
+}
 
 type fixture struct {
 	testing.TB
@@ -51,8 +56,8 @@ func newFixture(t testing.TB, directoryCount int) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	index := &listingIndex{db: &database{storage: &f.storage, overlay: map[string]unsyncedValue{}}}
-	f.sequencer = sequencer{network: operator.Public().NetworkID(), epoch: epoch, index: index, state: newState(epoch), isTokenBound: fasttoken.Scheme{}.IsBound}
+	index := &listingIndex{db: &database{storage: &f.storage}}
+	f.sequencer = sequencer{network: operator.Public().NetworkID(), epoch: epoch, index: index, limits: new(protocolLimits), state: newState(epoch), isTokenBound: fasttoken.Scheme{}.IsBound}
 	f.template = report{Clock: message.Hour(500_000).Start(), Parameters: parameters{HistorySize: 1 << 20, HistoryDuration: time.Hour, LifetimeHours: 24, ThresholdRate: 100}}
 	return f
 }

@@ -36,9 +36,9 @@ type compaction struct {
 	candidates []snapshotCandidate
 	// appliedSize is the size of the entries since the last candidate.
 	appliedSize int
-	// snapshotEnd is the Listed.End of the log's snapshot.
-	snapshotEnd chain.Position
-	nextSaveAt  clock.Local
+	// snapshotSpan is the index's span in the log's snapshot.
+	snapshotSpan chain.Range
+	nextSaveAt   clock.Local
 }
 
 func (c *compaction) recordCertified(certified *chain.Checkpoint) {
@@ -74,10 +74,14 @@ func (g *group) compactLog() error {
 	if stored.Head == nil || stored.Head.Epoch != g.epoch.ID() {
 		return nil
 	}
-	maxHeight, maxEnd := min(replicatedHeight, stored.Head.Height), stored.Done.FindMissing(c.snapshotEnd).First
+	maxHeight, maxEnd := min(replicatedHeight, stored.Head.Height), stored.Done.FindMissing(c.snapshotSpan.End).First
 	for index, candidate := range slices.Backward(c.candidates) {
 		if certified := candidate.certified; certified != nil && certified.Height <= maxHeight && certified.Listed.End <= maxEnd {
-			c.candidates, c.snapshotEnd = slices.Delete(c.candidates, 0, index+1), certified.Listed.End
+			if certified.IndexStart > c.snapshotSpan.First {
+				// The deletion lags by one expiry, because a transfer or a new epoch can start from a slightly earlier checkpoint.
+				g.index.deleteBefore(c.snapshotSpan.First)
+			}
+			c.candidates, c.snapshotSpan = slices.Delete(c.candidates, 0, index+1), certified.GetIndexSpan()
 			return g.log.compactTo(candidate.raftIndex, encodeState(candidate.state, certified))
 		}
 	}
@@ -98,8 +102,13 @@ func (download *snapshotDownload) getCursor() snapshotCursor {
 	return snapshotCursor{download.offer.GetIndex(), uint64(len(download.data))}
 }
 
+// mayTakeSnapshot also holds during a transfer, because the peers may have deleted the index that the committed entries need.
+func (g *group) mayTakeSnapshot() bool {
+	return g.hasAppliedAll() || g.transfer != nil && g.transfer.isCompared
+}
+
 func (g *group) handleSnapshotOffer(sender int, offer *raftpb.Message) {
-	if sender != g.election.leader || !g.hasAppliedAll() {
+	if sender != g.election.leader || !g.mayTakeSnapshot() {
 		return
 	}
 	if g.download == nil || g.download.offer.GetIndex() != offer.GetIndex() {
@@ -136,9 +145,10 @@ func (g *group) handleSnapshotPart(sender int, encoded []byte) {
 		return
 	}
 	g.download = nil
-	// An earlier state would let the leader have a height signed twice.
+	// An earlier state would let the leader have a height signed twice. Each committed entry may have ended a checkpoint.
+	maxSignedHeight := g.sequencer.state.header.Height + chain.Height(g.node.BasicStatus().GetCommit()-g.appliedIndex)
 	restored, certified := parseState(g.network, g.epoch, download.data)
-	if restored == nil || !g.hasAppliedAll() || certified.Height <= g.sequencer.state.header.Height {
+	if restored == nil || !g.mayTakeSnapshot() || certified.Height <= maxSignedHeight {
 		return
 	}
 	download.offer.Snapshot.Data = download.data
@@ -151,11 +161,11 @@ func (g *group) handleSnapshotPart(sender int, encoded []byte) {
 func (g *group) restoreSequencer(restored *state, certified *chain.Checkpoint) {
 	g.sequencer = sequencer{
 		network: g.network, operator: g.Inbox.Roster.Operator(), isTokenBound: g.IsTokenBound,
-		epoch: g.epoch, index: g.index, state: restored, registry: restored.header.Registry,
+		epoch: g.epoch, index: g.index, limits: &g.limits, state: restored, registry: restored.header.Registry,
 	}
 	g.hasLostEntries = g.hasLostEntries || g.appliedIndex < g.lostEntry.index && g.lostEntry.index <= g.log.snapshotIndex
 	g.appliedIndex, g.committedIndex = g.log.snapshotIndex, g.log.snapshotIndex
-	g.compaction = compaction{snapshotEnd: restored.header.Listed.End}
+	g.compaction = compaction{snapshotSpan: restored.header.GetIndexSpan()}
 	g.transfer, g.isRebuilding = g.index.newTransfer(&restored.header), false
 	if certified != nil {
 		g.signing.drafts = append(g.signing.drafts, &draft{Checkpoint: certified})

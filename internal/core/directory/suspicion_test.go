@@ -204,10 +204,10 @@ func TestFalseCommitIndexIsNoRollback(t *testing.T) {
 type slowStorage struct {
 	directory.Storage
 	cluster     *cluster
-	requestedAt map[string]clock.Local
+	requestedAt map[any]clock.Local
 }
 
-func (storage slowStorage) checkRead(key string) error {
+func (storage slowStorage) checkRead(key any) error {
 	if _, exists := storage.requestedAt[key]; !exists {
 		storage.requestedAt[key] = storage.cluster.now
 	}
@@ -217,18 +217,18 @@ func (storage slowStorage) checkRead(key string) error {
 	return nil
 }
 
-func (storage slowStorage) Get(key []byte) ([]byte, error) {
-	if err := storage.checkRead(string(key)); err != nil {
+func (storage slowStorage) FindPositions(key directory.IndexKey) ([]chain.Position, error) {
+	if err := storage.checkRead(key); err != nil {
 		return nil, err
 	}
-	return storage.Storage.Get(key)
+	return storage.Storage.FindPositions(key)
 }
 
-func (storage slowStorage) ReadRange(first, end []byte) ([]directory.Change, error) {
-	if err := storage.checkRead(string(first) + string(end)); err != nil {
-		return nil, err
+func (storage slowStorage) ReadIndex(span chain.Range) (directory.IndexChunk, error) {
+	if err := storage.checkRead(span); err != nil {
+		return directory.IndexChunk{}, err
 	}
-	return storage.Storage.ReadRange(first, end)
+	return storage.Storage.ReadIndex(span)
 }
 
 func TestPendingReadsAreNoProblemAndDelayLittle(t *testing.T) {
@@ -239,7 +239,7 @@ func TestPendingReadsAreNoProblemAndDelayLittle(t *testing.T) {
 	c.awaitReplicated(5*time.Second, channel[:3000]...)
 	for _, h := range c.hosts {
 		c.restartHost(h)
-		h.Storage = slowStorage{h.storage, c, map[string]clock.Local{}}
+		h.Storage = slowStorage{h.storage, c, map[any]clock.Local{}}
 	}
 	c.repeatEvent(stepDuration, func() {
 		for _, h := range c.hosts {

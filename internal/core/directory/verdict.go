@@ -76,7 +76,7 @@ func (builder *verdictBuilder) findPosition(id message.ID) (chain.Position, bool
 	if position, exists := builder.positions[id]; exists {
 		return position, true, nil
 	}
-	return builder.index.findPosition(id, getIndexSpan(builder.header))
+	return builder.index.findPosition(id, builder.header.GetIndexSpan())
 }
 
 func (builder *verdictBuilder) judgeMessage(body *message.Message) error {
@@ -139,6 +139,6 @@ func (builder *verdictBuilder) hasSuccessor(predecessor chain.Position) (bool, e
 	if predecessor >= builder.header.Listed.First {
 		return builder.continued[predecessor], nil
 	}
-	isTaken, err := builder.index.hasSuccessor(predecessor, getIndexSpan(builder.header))
+	isTaken, err := builder.index.hasSuccessor(predecessor, builder.header.GetIndexSpan())
 	return isTaken || builder.continued[predecessor], err
 }

@@ -19,7 +19,7 @@ func (e *entry) hasGap() bool {
 // submission has voided listings, or has rebuilt the index above a gap in the search. Renewal.IsUnsent does not rule that out.
 func (outbox *Outbox) mayHaveUnindexedListing(pending *entry) bool {
 	epoch := outbox.Inbox.Chain.Epoch()
-	if epoch == nil || pending.IsCancellable {
+	if epoch == nil {
 		return false
 	}
 	isRebuilt := outbox.Inbox.Chain.Head().IndexStart > pending.Search.Start && epoch.Base.FloorTime >= pending.SubmittedAt
@@ -40,8 +40,14 @@ func (outbox *Outbox) isClosedAtBase(pending *entry) bool {
 // the renewal span. One that has skipped pending with a channel gap, before a successor, recognizes only its first hour.
 func (outbox *Outbox) getLastHarmlessHour(pending *entry) message.Hour {
 	switch {
-	case !pending.Message.IsRenewable() || !outbox.mayHaveUnindexedListing(pending):
+	case !pending.Message.IsRenewable() || pending.IsCancellable:
 		return unboundedHour
+	case !outbox.mayHaveUnindexedListing(pending): // The index has every listing of pending, until that expires.
+		firstPosition := pending.Search.Position
+		if pending.hasGap() {
+			firstPosition = pending.Search.Start
+		}
+		return outbox.Inbox.Chain.Head().GetLastRenewalHour(pending.Renewal.FirstHour, firstPosition)
 	case pending.hasGap() && slices.ContainsFunc(outbox.entries, func(e *entry) bool {
 		return e.Receipt.Tag == pending.Receipt.Tag && e.Receipt.Sequence > pending.Receipt.Sequence && e.hasGap() && !e.IsCancellable
 	}):

@@ -314,6 +314,34 @@ func TestBroadcastThatNeverLeftIsSentHoweverLongItHasWaited(t *testing.T) {
 	}
 }
 
+func TestBroadcastIsRenewedExactlyWhileTheIndexCannotHaveForgottenIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		absentHours              int
+		missedCount              chain.Position
+		isCleanStop, isRenewable bool
+	}{
+		"many listings in 89 days":   {89 * 24, 2 * chain.MinIndexLength, false, true},
+		"few listings in two years":  {730 * 24, chain.MinIndexLength - 1, false, true},
+		"unsent through two years":   {730 * 24, 2 * chain.MinIndexLength, true, true},
+		"many listings in 90.1 days": {90*24 + 3, chain.MinIndexLength, false, false},
+	} {
+		t.Log(name)
+		f := newRenewingFixture(t)
+		waiting := f.submit("")
+		f.stored.IsFromCleanStop = test.isCleanStop
+		outages["restart"](f, test.absentHours*roundsPerHour)
+		f.directory.header.FirstOpenHour, f.directory.header.Listed.End = startHour+message.Hour(test.absentHours)-24, test.missedCount
+		f.directory.isRunning = true
+		f.skipHistory()
+		if sent := f.runUntilSent(waiting); test.isRenewable {
+			f.assertRenewed(sent...)
+			f.assertAcceptedOnReturn(sent...)
+		} else if f.assertState(waiting, outbox.StateFailed); sent[0] != nil {
+			t.Error("a version has left that the directories could list a second time")
+		}
+	}
+}
+
 func TestBroadcastThatIsPooledAfterAGapAwaitsItsVerdict(t *testing.T) {
 	f := newRenewingFixture(t)
 	waiting := f.submit("")

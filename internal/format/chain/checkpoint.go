@@ -81,12 +81,6 @@ func readListings(reader *codec.Reader) []Listing {
 	return listings
 }
 
-// ExtendIndexHash returns Header.IndexHash after one more listing.
-func ExtendIndexHash(previous Hash, id message.ID, predecessorDistance Position) Hash {
-	input := append(append(make([]byte, 0, 72), previous[:]...), id[:]...)
-	return sha256.Sum256(binary.BigEndian.AppendUint64(input, uint64(predecessorDistance)))
-}
-
 // Reason says why a message was set aside.
 type Reason uint8
 

@@ -82,8 +82,8 @@ type Header struct {
 
 	// FirstOpenHour is the earliest hour of a message that a later checkpoint can list.
 	FirstOpenHour message.Hour
-	// The directories' index has the listings from IndexStart to Listed.End. IndexHash is
-	// the result of ExtendIndexHash over them, starting from zero.
+	// The directories' index has the listings from IndexStart to Listed.End. IndexHash is the result
+	// of IndexRecord.ExtendHash over them and the expired ones, starting from zero.
 	IndexStart Position
 	IndexHash  Hash
 

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
-	"sync"
 
 	"go.etcd.io/bbolt"
 )
@@ -30,11 +28,6 @@ const (
 	bucketElementFlag = 0x01
 )
 
-const bufferedLevelCount = 10
-
-// bufferPool spares each lookup the allocation of pageChecker.buffers.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
 var (
 	pageByteOrder  = binary.NativeEndian
 	errInvalidPage = errors.New("a page has an invalid type or size")
@@ -48,39 +41,23 @@ type pageChecker struct {
 	pageSize  int64
 	pageCount uint64
 	// visited has a bit for each page, indexed by the ID divided by 64.
-	visited map[uint64]uint64
-	// isSelected is nil for all pages.
-	isSelected   Selector
-	siblingCount int
-	// buffers has a page for each of the next levels of the tree.
-	buffers []byte
+	visited      map[uint64]uint64
+	emptyBuckets EmptyBuckets
 }
 
-// Selector reports whether any key from first to before end is of interest. A nil end follows all keys.
-type Selector func(first, end []byte) bool
+// EmptyBuckets says whether a file may have an empty bucket.
+type EmptyBuckets bool
 
-func newPageChecker(transaction *bbolt.Tx, file io.ReaderAt) pageChecker {
+// The values of EmptyBuckets.
+const (
+	AllowEmptyBuckets  EmptyBuckets = true
+	RefuseEmptyBuckets EmptyBuckets = false
+)
+
+// CheckFile returns an error unless the pages of transaction form a tree within file, and the free list names none of them.
+func CheckFile(transaction *bbolt.Tx, file io.ReaderAt, emptyBuckets EmptyBuckets) error {
 	pageSize := int64(transaction.DB().Info().PageSize)
-	return pageChecker{file: file, pageSize: pageSize, pageCount: uint64(transaction.Size() / pageSize), visited: map[uint64]uint64{}}
-}
-
-// CheckSelected returns an error unless the pages on the paths to the selected keys of each bucket, and siblingCount
-// siblings on both sides of each, form a tree within file. Its cost does not grow with the file. A bucket may be empty.
-func CheckSelected(transaction *bbolt.Tx, file io.ReaderAt, siblingCount int, isSelected Selector) error {
-	checker, buffers := newPageChecker(transaction, file), bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffers)
-	size := int(bufferedLevelCount * checker.pageSize)
-	*buffers = slices.Grow((*buffers)[:0], size)[:size]
-	checker.buffers, checker.isSelected, checker.siblingCount = *buffers, isSelected, siblingCount
-	return checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage()), nil, nil)
-}
-
-// CheckFile returns an error unless the selected pages of transaction form a tree within file, and the free list
-// names none of them. If isSelected is nil, it checks all pages, and no bucket may be empty.
-func CheckFile(transaction *bbolt.Tx, file io.ReaderAt, isSelected Selector) error {
-	checker := newPageChecker(transaction, file)
-	pageSize := checker.pageSize
-	checker.buffers, checker.isSelected = make([]byte, bufferedLevelCount*pageSize), isSelected
+	checker := pageChecker{file, pageSize, uint64(transaction.Size() / pageSize), map[uint64]uint64{}, emptyBuckets}
 	committedID := int64(transaction.ID())
 	if transaction.Writable() {
 		committedID--
@@ -93,7 +70,7 @@ func CheckFile(transaction *bbolt.Tx, file io.ReaderAt, isSelected Selector) err
 	if err != nil {
 		return err
 	}
-	if err := checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage()), nil, nil); err != nil {
+	if err := checker.checkTree(uint64(transaction.Cursor().Bucket().RootPage())); err != nil {
 		return err
 	}
 	return checker.checkFreelist(freelist)
@@ -126,12 +103,8 @@ func (checker pageChecker) markVisited(id uint64) error {
 }
 
 // readPage returns a page with its overflow pages, none of which may have been read before.
-func (checker *pageChecker) readPage(id uint64) ([]byte, error) {
-	if int64(len(checker.buffers)) < checker.pageSize {
-		checker.buffers = make([]byte, checker.pageSize)
-	}
-	header := checker.buffers[:checker.pageSize:checker.pageSize]
-	checker.buffers = checker.buffers[checker.pageSize:]
+func (checker pageChecker) readPage(id uint64) ([]byte, error) {
+	header := make([]byte, checker.pageSize)
 	if _, err := checker.file.ReadAt(header, int64(id)*checker.pageSize); err != nil {
 		return nil, fmt.Errorf("page %d: %w", id, err)
 	}
@@ -152,16 +125,15 @@ func (checker *pageChecker) readPage(id uint64) ([]byte, error) {
 	return page, err
 }
 
-// checkTree has a copy of checker, so its return frees the buffer of the page. That has the keys from first to before end.
-func (checker pageChecker) checkTree(id uint64, first, end []byte) error {
+func (checker pageChecker) checkTree(id uint64) error {
 	page, err := checker.readPage(id)
 	if err != nil {
 		return err
 	}
-	return checker.checkElements(page, first, end)
+	return checker.checkElements(page)
 }
 
-func (checker pageChecker) checkElements(page, first, end []byte) error {
+func (checker pageChecker) checkElements(page []byte) error {
 	if len(page) < pageHeaderSize {
 		return errInvalidPage
 	}
@@ -172,7 +144,7 @@ func (checker pageChecker) checkElements(page, first, end []byte) error {
 	keyOffsetStart := pageHeaderSize + 4
 	if flags == branchPageFlag {
 		keyOffsetStart = pageHeaderSize
-	} else if count == 0 && checker.isSelected != nil && len(page) == pageHeaderSize {
+	} else if count == 0 && checker.emptyBuckets == AllowEmptyBuckets && len(page) == pageHeaderSize {
 		return nil // An empty bucket is inline.
 	}
 	// The first key follows the last element, so its offset confirms count.
@@ -180,7 +152,7 @@ func (checker pageChecker) checkElements(page, first, end []byte) error {
 		return errInvalidPage
 	}
 	if flags == branchPageFlag {
-		return checker.checkBranch(page, count, first, end)
+		return checker.checkBranch(page, count)
 	}
 	for index := range count {
 		if err := checker.checkLeafElement(page[pageHeaderSize+index*elementSize:]); err != nil {
@@ -191,27 +163,12 @@ func (checker pageChecker) checkElements(page, first, end []byte) error {
 }
 
 // checkBranch takes a page whose count elements each have a key's offset and size, and a child's ID.
-func (checker pageChecker) checkBranch(page []byte, count int, first, end []byte) error {
+func (checker pageChecker) checkBranch(page []byte, count int) error {
 	for index := range count {
 		if rest := page[pageHeaderSize+index*elementSize:]; readSize(rest)+readSize(rest[4:]) > uint64(len(rest)) {
 			return errInvalidPage
 		}
-	}
-	getBound := func(index int) []byte {
-		switch {
-		case index <= 0:
-			return first
-		case index >= count:
-			return end
-		}
-		rest := page[pageHeaderSize+index*elementSize:]
-		return rest[readSize(rest):][:readSize(rest[4:])]
-	}
-	for index := range count {
-		if checker.isSelected != nil && !checker.isSelected(getBound(index-checker.siblingCount), getBound(index+1+checker.siblingCount)) {
-			continue
-		}
-		if err := checker.checkTree(pageByteOrder.Uint64(page[pageHeaderSize+index*elementSize+8:]), getBound(index), getBound(index+1)); err != nil {
+		if err := checker.checkTree(pageByteOrder.Uint64(page[pageHeaderSize+index*elementSize+8:])); err != nil {
 			return err
 		}
 	}
@@ -230,9 +187,9 @@ func (checker pageChecker) checkLeafElement(rest []byte) error {
 		return nil
 	}
 	if root := pageByteOrder.Uint64(rest[start:]); root != 0 {
-		return checker.checkTree(root, nil, nil)
+		return checker.checkTree(root)
 	}
-	return checker.checkElements(rest[start+bucketHeaderSize:end], nil, nil)
+	return checker.checkElements(rest[start+bucketHeaderSize : end])
 }
 
 func readSize(field []byte) uint64 { return uint64(pageByteOrder.Uint32(field)) }

@@ -65,7 +65,7 @@ func printDirectories(set operator.DirectorySet) {
 // AppointmentFlags are common to the commands that sign an epoch.
 type AppointmentFlags struct {
 	OperatorKey    string        `placeholder:"FILE" help:"The operator key. Default: operator.key in the state directory."`
-	Wait           time.Duration `default:"10m" placeholder:"DURATION" help:"How long to wait for the new directories' first checkpoint. Default: 10m."`
+	Wait           time.Duration `default:"20m" placeholder:"DURATION" help:"How long to wait for the new directories' first checkpoint. Default: 20m."`
 	RebuildIndex   bool          `help:"Do not take the index of earlier tips from the present directories, as when they claim to have it but do not hand it over. This ends old channels."`
 	DiscardHistory bool          `help:"Do not take the history from the relays, as when some claim to have it but do not hand it over. Desks offer the tips that they still have again, and every desk shows a gap."`
 }

@@ -140,7 +140,7 @@ func (log *diskLog) ReadCheckpoint(position chain.Position) (*chain.Checkpoint, 
 	}
 	var err error
 	if state.lastRead = state.findUnwritten(position); state.lastRead == nil {
-		state.lastRead, err = state.reads.get(checkpointQuery{position, state.generation})
+		state.lastRead, err = state.reads.Get(checkpointQuery{position, state.generation})
 	}
 	return state.lastRead, err
 }

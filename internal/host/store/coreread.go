@@ -56,7 +56,7 @@ func newBlockReader[Item any](log *diskLog, read func(segment, inbox.Position, i
 func getFromBlock[Item any](cache *readCache[block, []Item], listed segment, position, blockCount inbox.Position) ([]Item, error) {
 	aligned := position - position%blockCount
 	first, end := max(aligned, listed.First), min(aligned+blockCount, listed.getEnd())
-	items, err := cache.get(block{first, int(end - first)})
+	items, err := cache.Get(block{first, int(end - first)})
 	switch {
 	case errors.Is(err, errRemoved):
 		return make([]Item, end-position), nil
@@ -84,7 +84,7 @@ func (log *diskLog) findKey(cache *readCache[message.Key, lookup], key message.K
 	if !needsRead {
 		return found.position, found.isLogged, nil
 	}
-	found, err := cache.get(key)
+	found, err := cache.Get(key)
 	return found.position, found.isLogged, err
 }
 

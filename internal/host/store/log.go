@@ -12,6 +12,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskio"
+	"treecast/internal/host/readcache"
 )
 
 // diskLog implements inbox.Log. Appends go to the tail in memory; the commit
@@ -47,7 +48,7 @@ type diskLog struct {
 	lookups, offerLookups readCache[message.Key, lookup]
 	summaries             readCache[block, []indexEntry]
 	records               readCache[block, []logEntry]
-	waitBudget            waitBudget
+	waitBudget            readcache.WaitBudget
 
 	// These belong to the maintenance goroutine.
 	isUsingReserve bool
@@ -161,8 +162,8 @@ func (log *diskLog) appendEntry(entry logEntry) {
 	if fingerprint := entry.getIndexedFingerprint(); fingerprint != (message.Fingerprint{}) {
 		key := fingerprint.Key(log.salt)
 		log.recentKeys.add(key, log.getEndLocked())
-		log.lookups.forget(key)
-		log.offerLookups.forget(key)
+		log.lookups.Forget(key)
+		log.offerLookups.Forget(key)
 	}
 	log.recordHistoryLocked(entry)
 	if log.unsyncedSize == 0 {

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/readcache"
 	"treecast/internal/testutil/disktest"
 )
 
@@ -105,7 +106,7 @@ func killStore(t failer, store *Store, files *disktest.FileSystem) {
 func completeRead(t failer, read func() error) {
 	t.Helper()
 	err := read()
-	for ; errors.Is(err, errReadPending); err = read() {
+	for ; errors.Is(err, readcache.ErrPending); err = read() {
 		time.Sleep(time.Millisecond)
 	}
 	requireNoError(t, err)

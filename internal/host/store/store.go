@@ -20,6 +20,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/directorydb"
 	"treecast/internal/host/diskio"
 	"treecast/internal/host/outboxfile"
 )
@@ -103,7 +104,7 @@ type Store struct {
 	directory string
 	lock      io.Closer
 	log       *diskLog
-	database  directoryDatabase
+	database  *directorydb.Database
 
 	idPrefixes idPrefixTable
 	terms      termIndex
@@ -129,7 +130,9 @@ func Open(directory string, options Options) (*Store, error) {
 	options.applyDefaults()
 	store := &Store{directory: directory, terms: termIndex{searchSignal: make(signal, 1), blocks: map[inbox.Position][]termBlock{}}}
 	if err := store.open(options); err != nil {
-		_ = store.database.close() // It has had no write.
+		if store.database != nil {
+			diskio.CloseQuietly(store.database)
+		}
 		if store.lock != nil {
 			diskio.CloseQuietly(store.lock)
 		}
@@ -157,8 +160,7 @@ func (store *Store) open(options Options) (err error) {
 		return err
 	}
 	store.syncExistingFiles(options)
-	store.database.logger = options.Logger
-	if err := store.database.open(filepath.Join(store.directory, databaseName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if store.database, err = directorydb.Open(files, store.directory, options.Logger); err != nil {
 		return err
 	}
 	store.log, err = openLog(files, filepath.Join(store.directory, logDirectoryName), options)
@@ -198,7 +200,7 @@ func (store *Store) Log() inbox.Log { return store.log }
 func (store *Store) Err() error {
 	store.log.mutex.Lock()
 	defer store.log.mutex.Unlock()
-	return cmp.Or(store.log.getCommitErrorLocked(), store.log.maintenanceErr, store.log.archiverErr, store.database.getWriteError())
+	return cmp.Or(store.log.getCommitErrorLocked(), store.log.maintenanceErr, store.log.archiverErr, store.database.Err())
 }
 
 // ReadErr returns a recent failure to read the log, such as EIO, EMFILE or EACCES, or nil.
@@ -216,5 +218,5 @@ func (store *Store) Close() error {
 		store.outbox.Close()
 	}
 	store.frames.Reset()
-	return errors.Join(store.log.close(), store.database.close(), store.lock.Close())
+	return errors.Join(store.log.close(), store.database.Close(), store.lock.Close())
 }

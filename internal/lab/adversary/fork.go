@@ -98,13 +98,10 @@ func (behavior *forker) runTwin(now clock.Instant) {
 // startTwin returns false if the directory's database cannot be read.
 func (behavior *forker) startTwin(now clock.Instant) bool {
 	config := behavior.directory.Node
-	behavior.storage = memorylog.NewDirectoryStorage(config.DirectoryStorage.GetKey())
-	stored, err := config.DirectoryStorage.ReadRange(nil, []byte{0xff})
-	if err != nil {
+	var err error
+	if behavior.storage, err = memorylog.CopyDirectoryStorage(config.DirectoryStorage); err != nil {
 		return false
 	}
-	behavior.storage.Write(stored)
-	behavior.storage.Sync()
 	behavior.twin = directory.New(directory.Config{
 		Inbox:   inbox.New(inbox.Config{Roster: config.Roster, Self: config.Self, Log: memorylog.New(0), Counters: &counter.Set{}}),
 		Storage: behavior.storage, Random: behavior.directory.Random, Output: &wire.Output{}, IsTokenBound: config.TokenScheme.IsBound,

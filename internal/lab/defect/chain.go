@@ -37,6 +37,11 @@ func (storage volatileStorage) Write(batch []directory.Change) {
 	storage.Sync()
 }
 
+func (storage volatileStorage) WriteIndex(write directory.IndexWrite) {
+	storage.DirectoryStorage.WriteIndex(write)
+	storage.Sync()
+}
+
 // growDatabase stores 1 GiB that the directory never deletes.
 func growDatabase(core node.Core, config node.Config) node.Core {
 	value := make([]byte, 4<<20)

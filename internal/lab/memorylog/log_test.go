@@ -188,12 +188,11 @@ func TestDirectoryStorageLosesUnsyncedBatches(t *testing.T) {
 	storage.Crash(1)
 	for scanned, expected := range map[*DirectoryStorage]string{clone: "a2b1", storage: "b1c3"} {
 		actual := ""
-		err := scanned.Scan(nil, func(key, value []byte) bool {
-			actual += string(key) + string(value)
-			return true
-		})
-		if err != nil || actual != expected || scanned.CountSynced() != 0 {
-			t.Errorf("Scan = %q, %v with %d synced batches; expected %q and none", actual, err, scanned.CountSynced(), expected)
+		for _, value := range scanned.ListValues() {
+			actual += string(value.Key) + string(value.Value)
+		}
+		if actual != expected || scanned.CountSynced() != 0 {
+			t.Errorf("ListValues = %q with %d synced batches; expected %q and none", actual, scanned.CountSynced(), expected)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/core/directory"
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/roster"
@@ -16,9 +17,9 @@ import (
 // The bounds of invariant 11.
 const (
 	maxPooledCount = 1 << 18
-	// A directory's database may have maxDatabaseSize bytes, and maxIndexEntrySize more for each position.
-	maxDatabaseSize   = 256 << 20
-	maxIndexEntrySize = 256
+	// A directory's database may have maxDatabaseSize bytes, and indexRecordSize more for each position.
+	maxDatabaseSize = 256 << 20
+	indexRecordSize = 48
 )
 
 // observedCheckpoint is a checkpoint that a directory has, and that the checker gets at the end of the window.
@@ -90,8 +91,8 @@ func (simulation *simulation) recordCheckpoints() {
 }
 
 // hasSynced reports whether a directory's log or database durably has the message of a submission.
-func (simulation *simulation) hasSynced(directory roster.Index, listing *chain.Listing, number int) (isFound bool) {
-	holder := &simulation.peers[directory]
+func (simulation *simulation) hasSynced(member roster.Index, listing *chain.Listing, number int) bool {
+	holder := &simulation.peers[member]
 	defer holder.setReadErrorProbability(holder.disk.readErrorProbability)
 	holder.setReadErrorProbability(0)
 	log := holder.disk.log
@@ -99,11 +100,7 @@ func (simulation *simulation) hasSynced(directory roster.Index, listing *chain.L
 		return true
 	}
 	payload := simulation.plan.BuildPayload(number)
-	_ = holder.disk.directory.Scan(nil, func(_, value []byte) bool { // Reads do not fail now.
-		isFound = bytes.Contains(value, payload)
-		return !isFound
-	})
-	return isFound
+	return slices.ContainsFunc(holder.disk.directory.ListValues(), func(value directory.Change) bool { return bytes.Contains(value.Value, payload) })
 }
 
 // recordFinalState passes an honest peer's stored progress to the checker.
@@ -132,13 +129,10 @@ func (peer *peer) recordTableSizes() {
 	if peer.core == nil {
 		return
 	}
-	status, size := peer.getStatus().Chain, 0
-	defer peer.setReadErrorProbability(peer.disk.readErrorProbability)
-	peer.setReadErrorProbability(0)
-	_ = peer.disk.directory.Scan(nil, func(key, value []byte) bool { // Reads do not fail now.
-		size += len(key) + len(value)
-		return true
-	})
+	status, size := peer.getStatus().Chain, indexRecordSize*peer.disk.directory.CountRecords()
+	for _, value := range peer.disk.directory.ListValues() {
+		size += len(value.Key) + len(value.Value)
+	}
 	checker.RecordTableSize(peer.index, "pooled messages", status.PooledCount, maxPooledCount)
-	checker.RecordTableSize(peer.index, "bytes in its directory's database", size, maxDatabaseSize+maxIndexEntrySize*int(status.Head.Listed.End))
+	checker.RecordTableSize(peer.index, "bytes in its directory's database", size, maxDatabaseSize+indexRecordSize*int(status.Head.Listed.End))
 }
