@@ -35,9 +35,9 @@ type countingCipher struct {
 	sealCount int
 }
 
-func (cipher *countingCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+func (cipher *countingCipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	cipher.sealCount++
-	return cipher.HeaderCipher.Seal(random, recipient, associatedData, plaintext)
+	return cipher.HeaderCipher.Seal(output, random, recipient, associatedData, plaintext)
 }
 
 func TestCoverEndsAtItsDepthAndCostsTheSameSeals(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cloudflare/circl/dh/x25519"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/x25519"
@@ -25,8 +26,8 @@ type HeaderCipher interface {
 	// BodyCipher is that of the same cipher suite.
 	BodyCipher
 	// Seal encrypts plaintext so that only recipient can open it. It takes all of
-	// its randomness from random.
-	Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error)
+	// its randomness from random. It overwrites output if that has enough capacity.
+	Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error)
 	// Open decrypts a header that was sealed to this node.
 	Open(associatedData, sealed []byte) ([]byte, error)
 }
@@ -48,7 +49,7 @@ func NewHeaderCipher(members *roster.Roster, private keys.OnionPrivate) HeaderCi
 	return &x25519Cipher{members: members, private: x25519.Key(private), public: x25519.Key(private.Public())}
 }
 
-func (own *x25519Cipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+func (own *x25519Cipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	var private, ephemeral, secret x25519.Key
 	defer clear(private[:]) // It would show a later reader of the memory what this node has sent.
 	if _, err := io.ReadFull(random, private[:]); err != nil {
@@ -59,7 +60,7 @@ func (own *x25519Cipher) Seal(random io.Reader, recipient roster.Index, associat
 		return nil, fmt.Errorf("onion key of member %d has a low order", recipient)
 	}
 	voi.ScalarBaseMult((*[x25519.Size]byte)(&ephemeral), (*[x25519.Size]byte)(&private)) // twice as fast as circl's
-	sealed := append(make([]byte, 0, HeaderOverhead+len(plaintext)), ephemeral[:]...)
+	sealed := append(slices.Grow(output[:0], HeaderOverhead+len(plaintext)), ephemeral[:]...)
 	return deriveAEAD(&secret, &ephemeral, &onionKey).Seal(sealed, headerNonce[:], plaintext, associatedData), nil
 }
 

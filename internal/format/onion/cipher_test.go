@@ -17,7 +17,7 @@ func TestHeaderCipherMatchesAnotherImplementation(t *testing.T) {
 	private := keys.OnionPrivate{9}
 	network := rostertest.NewNetwork(t, memberCount, func(_ *roster.Parameters, members []roster.Member) { members[1].Keys.Onion = private.Public() })
 	cipher := onion.NewHeaderCipher(network.Roster, private)
-	sealed, err := cipher.Seal(strings.NewReader(strings.Repeat("e", keys.Size)), 1, []byte("associated"), []byte("plaintext"))
+	sealed, err := cipher.Seal(nil, strings.NewReader(strings.Repeat("e", keys.Size)), 1, []byte("associated"), []byte("plaintext"))
 	if hex.EncodeToString(sealed) != expected {
 		t.Fatalf("Seal returned %x, %v", sealed, err)
 	}

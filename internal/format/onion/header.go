@@ -99,13 +99,13 @@ func (builder Builder) sealPosition(duty Duty, relays []roster.Index, associated
 	cells := make(position, len(relays))
 	for index, relay := range relays {
 		duty.Relay = relay
-		cells[index] = duty.addressCell(append(builder.sealHeader(relay, associatedData, plaintext), shared...), body)
+		cells[index] = duty.addressCell(append(builder.sealHeader(nil, relay, associatedData, plaintext), shared...), body)
 	}
 	return cells
 }
 
-func (builder Builder) sealHeader(relay roster.Index, associatedData, plaintext []byte) []byte {
-	header, err := builder.cipher.Seal(builder.Random, relay, associatedData, plaintext)
+func (builder Builder) sealHeader(output []byte, relay roster.Index, associatedData, plaintext []byte) []byte {
+	header, err := builder.cipher.Seal(output, builder.Random, relay, associatedData, plaintext)
 	if err != nil {
 		// The relay's roster key is unusable. It counts as one more faulty relay,
 		// and the rest of the tree is emitted as usual.

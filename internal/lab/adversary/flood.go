@@ -102,9 +102,9 @@ type targetCipher struct {
 	self, target roster.Index
 }
 
-func (cipher targetCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+func (cipher targetCipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	if recipient != cipher.self && recipient != cipher.target {
 		return nil, errors.New("recipient is not the target")
 	}
-	return cipher.HeaderCipher.Seal(random, recipient, associatedData, plaintext)
+	return cipher.HeaderCipher.Seal(output, random, recipient, associatedData, plaintext)
 }

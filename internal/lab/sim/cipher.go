@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
@@ -43,8 +44,8 @@ func (fast *fastCipher) bindData(recipient roster.Index, prefix, associatedData 
 	return fast.scratch
 }
 
-func (fast *fastCipher) Seal(random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
-	prefix := make([]byte, fastPrefixSize, onion.HeaderOverhead+len(plaintext))
+func (fast *fastCipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+	prefix := slices.Grow(output[:0], onion.HeaderOverhead+len(plaintext))[:fastPrefixSize]
 	if _, err := io.ReadFull(random, prefix); err != nil {
 		return nil, fmt.Errorf("draw the header prefix: %w", err)
 	}

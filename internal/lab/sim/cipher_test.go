@@ -26,7 +26,7 @@ func TestCipherSuitesAcceptAndRejectAlike(t *testing.T) {
 			}
 			sender, recipient := simulation.newHeaderCipher(simulation.roster, 0), simulation.newHeaderCipher(simulation.roster, 1)
 			random, data, plaintext := rand.NewChaCha8([32]byte{}), []byte("associated data"), bytes.Repeat([]byte("p"), 40)
-			sealed, err := sender.Seal(random, 1, data, plaintext)
+			sealed, err := sender.Seal(nil, random, 1, data, plaintext)
 			if err != nil || len(sealed) != len(plaintext)+onion.HeaderOverhead {
 				t.Fatalf("Seal returned %d bytes and error %v", len(sealed), err)
 			}
@@ -41,7 +41,7 @@ func TestCipherSuitesAcceptAndRejectAlike(t *testing.T) {
 			assertRejected("another recipient's header", sender, data, sealed)
 			assertRejected("other associated data", recipient, data[1:], sealed)
 			assertRejected("a truncated header", recipient, data, sealed[:20])
-			resealed, _ := sender.Seal(random, 1, data, plaintext)
+			resealed, _ := sender.Seal(nil, random, 1, data, plaintext)
 			for index := range sealed {
 				changed := bytes.Clone(sealed)
 				changed[index] ^= 1
