@@ -73,3 +73,62 @@ of cell bodies took 7% and `Find` 7.5%. Moving events between workers took 5%, a
 of that. So the engine alone cannot give another factor of two. A barrier waits for the slowest worker, so on an
 oversubscribed machine a simulated second took up to 30 s; `--workers` below the number of free cores should avoid that,
 which we did not measure.
+
+## A second pass, for the one-round trees
+
+The one-round trees have three times the cells, and made a simulation 1.6 times slower. The aim was half the time of
+d30afc45 with those trees. **It was missed: they run about 1.4 times as fast as d30afc45 ran its own trees.**
+
+| `peak.toml` unless named | d30afc45 | After, with one-round trees |
+|---|---|---|
+| 8,000 peers on 32 idle cores, alternately: wall time | 102, 73, 68 s | 67, 54, 50 s |
+| CPU time of those runs | 2,057, 1,804, 1,701 s | 1,436, 1,338, 1,217 s |
+| 1,000 peers on 2 cores: CPU time, peak memory | 147 s, 1,154 MiB | 107 s, 1,015 MiB |
+| `newsrooms.toml`, 700 peers | 112 s, 985 MiB | 68 s, 743 MiB |
+| `host-loss.toml`, 700 peers | 40 s, 649 MiB | 28 s, 527 MiB |
+
+The host delayed the first pair of runs. A fault in the benchmark's script lost the verdicts and the peak memory of the
+runs of 8,000 peers. The other rows are single runs, and 50,000 peers were not run. The node also gained work meanwhile,
+such as a bitmap each second.
+
+### Each change
+
+Each pair of builds ran at the same time, on two cores each of a busy machine, and gave identical reports and counters.
+The scenario was `peak.toml` with one-round trees, 1,000 to 1,500 peers, 80 or 200 tips/s and about 30 simulated
+seconds. Such a pair differs by up to 4% by chance. The first row is from two runs in sequence, of 2,000 peers with the earlier trees.
+
+| Change | CPU time | Kept |
+|---|---|---|
+| A body of cover is 16 bytes in the fast suite, the XOR of its keys | -20% | 723833da |
+| Bitmap signatures use the cache of valid signatures | Not timed; they took 6% | 723833da |
+| Huge pages for 16 GiB. The estimate had covered a third of a small run's heap | -9% | 1069bc84 |
+| Each peer runs as far as its own delay allows | -10% | 9555f2e2 |
+| One table of the ring's round function per process, reused header buffers, and one `Frame.Size` | -15%; the round function had taken 6% | 97465e98, 438ecc83 |
+| Bitmap deltas are shared by the nodes of a process | -2%; the copies had taken 23 KiB per peer among 20,000 | 8d5df8ef |
+| Stems are built in two buffers | +3, -4 and -2%; building fell from 12% to 8% of the profile | Yes |
+| Prefetch 39 KiB of a node's state, found by reflection, before each visit | -3% | No: 95a420d9 |
+| Load the frames and headers of a visit in advance | 0% | No |
+| Allocate a batch's maps at their mean size | 0% | No |
+| Profile-guided optimization | -2% | No |
+| `GOGC=400` in the simulator's tests | -3%, for 2.4 times the memory | No |
+
+A delay is the sum of two access delays. So a peer whose access delay exceeds the least by s can leave its events for s
+longer, and then run s beyond the window. That cut the visits from about 57 to 22 per peer and second. The directories, colluders
+that may share state, and runs of up to 256 peers stay in step, because checks read them after each window.
+
+The short bodies at first broke two positive controls of the leak search, which finds features by reflection and so found the
+body's length. Its tap now pads a cell as the wire does.
+
+### The limit
+
+We guessed that cache misses dominate, and both prefetchers refuted that. A run of 1,500 peers had 6.6 million events at
+7 µs each. Runs of 40 and 300 peers, whose state is far smaller, took 5.2 and 5.6 µs per event. So a perfect cache would gain
+about 30%. The machine has no hardware counters to confirm it.
+
+No function takes over 4% by itself. By package, the Go runtime takes 28% with its maps, gossip 15%, the simulator 8% and
+all cryptography 6%. The simulator's own part, with the checker, the memory log and the adversary, is about 15%. Another
+factor of two therefore needs fewer frames, offers and packets in the protocol. On 32 cores, a quarter of the time is idle;
+we did not measure where.
+
+A peer holds about 500 KiB after 20 s at 200 tips/s, so 200,000 peers need about 100 GiB at that rate. The largest parts
+are the links' queues of offers (70 KiB), the pool's entries (50), the log (45) and the stored progress (50).
