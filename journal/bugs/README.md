@@ -24,7 +24,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An appointment could pause acceptance for just over 3 s](appointment-pauses-acceptance.md)
 - [The pattern of arrivals names a retried single tip](arrival-pattern-names-retried-tip.md)
 - [The backlog of a full disk kept it full](backlog-keeps-disk-full.md)
-- [Open: a backlog on thin, lossy uplinks takes over 30 s to be accepted](backlog-on-lossy-uplinks.md)
+- [A backlog on thin, lossy uplinks takes over 30 s to be accepted](backlog-on-lossy-uplinks.md)
 - [Deleting the nonce file did not protect a copy from before the upgrade](backup-before-upgrade-reuses-sequence.md)
 - [The advised backup restored a pin without its retraction](backup-drops-retraction-of-pin.md)
 - [A backup kept the confirmation of `recover --no-network`](backup-keeps-no-network-flag.md)
@@ -447,7 +447,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [An output error hid a violation](output-error-hides-violation.md)
 - [Positions of an abandoned branch stayed done](overlapped-checkpoint-stays-done.md)
 - [Overlapping faults were dropped silently](overlapping-faults-are-dropped.md)
-- [Partly open: an honest overload on thin uplinks was admitted, and accepted tips were late](overload-on-thin-uplinks-is-admitted.md)
+- [An honest overload on thin uplinks was admitted, and accepted tips were late](overload-on-thin-uplinks-is-admitted.md)
 - [On a full disk, the 129th sealed receipt blocked every erasure](padding-exceeds-erasure-reserve.md)
 - [A minority released its roster to new relays on evidence from before the partition](partition-releases-roster-on-earlier-evidence.md)
 - [A directory that was cut off took the steady load for a flood](partition-starts-rationing.md)
@@ -625,7 +625,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [The lab excused a running sender that did not handle a submission](runner-excuses-running-sender.md)
 - [A relay whose address had changed could not join again while its node ran](running-relay-cannot-change-address.md)
 - [A running service suspended invitations without a warning](running-service-hides-suspension.md)
-- [Open: a burst that saturates the directories' uplinks stalls the chain](saturated-uplinks-stall-the-chain.md)
+- [A burst that saturates the directories' uplinks stalls the chain](saturated-uplinks-stall-the-chain.md)
 - [Scenarios allowed stuck tips and needless gaps](scenarios-allow-stuck-tips.md)
 - [`search` failed at a desk that had skipped about 1,000 tips](search-fails-after-skipped-tips.md)
 - [A search missed the correction that a pin showed](search-misses-correction-of-pin.md)

@@ -1,4 +1,4 @@
-# Open: a backlog on thin, lossy uplinks takes over 30 s to be accepted
+# A backlog on thin, lossy uplinks takes over 30 s to be accepted
 
 **Found by** the random schedules 90002738 and 90000983. No tip was lost, and none was late after its acceptance.
 
@@ -22,4 +22,5 @@ In the one that was traced, the tip was accepted 10 s after that desk had return
 
 **Left to try.** A returning directory could download the oldest tips first, and leave room on its links for the directories' own messages.
 
-Expected failure: `backlog-on-lossy-uplinks.toml` in `TestOpenSchedulesKeepThePromises`.
+**Final fix.** [Tips wait in the node](../uplink-scheduler.md), and [admission](../admission-rate.md) refuses what the uplinks cannot carry. The schedule's `round_ms` is 1,000, at which its cells take as much as those of the earlier trees.
+Test: `backlog-on-lossy-uplinks.toml` in `TestRegressionsKeepThePromises`.

@@ -1,4 +1,4 @@
-# Partly open: an honest overload on thin uplinks was admitted, and accepted tips were late
+# An honest overload on thin uplinks was admitted, and accepted tips were late
 
 Found by an independent test of the core, in simulations: 700 tips/s of 4,096 bytes for 90 s, on uplinks of 10 Mbit/s, while a fifth of the peers drop and a tenth restart.
 
@@ -58,7 +58,7 @@ The last row had a prototype of the second rule, which hardly applies there. The
 
 Among 1,000 peers, a quarter of each uplink for history, without those requests, gave 1 late tip and 31,411 late deliveries.
 
-**What remains.** The scenarios still break P1 at desks that have just returned. Such a desk needs longer for its history than 10 Mbit/s would take, because history gets only the uplinks' surplus.
+**What remained.** The scenarios still break P1 at desks that have just returned. Such a desk needs longer for its history than 10 Mbit/s would take, because history gets only the uplinks' surplus.
 Among 1,000 peers the uplinks are full without any lag, so no node throttles. All 44 late tips of seed 11 were [reported by a returning sender](late-report-outruns-catch-up.md) to such a desk, as were all 305 of two earlier runs.
 No run on real processes has shown the bug or the fixes. Left to try: relays report full uplinks in their probe replies, so that all nodes throttle alike.
 
@@ -72,4 +72,5 @@ and the p99 from submission to delivery fell from 49 to 18 s.
 **Tests.** `TestAdmissionFollowsUplinksThatCarryLessThanTheCapacity`. Its queue grew to 96 to 312 s before, and now to 11 s.
 The second fix has `TestStandingQueueIsRefusedOnlyUnderLoad` and `TestSaturationEndsAlthoughFullTreesHideTheDemand`.
 
-Expected failure: `overload-starves-history.toml` in `TestOpenSchedulesKeepThePromises`.
+**Final fix.** [One admission rate](../admission-rate.md) follows what the relays report, and [history keeps a quarter](../uplink-scheduler.md) of a saturated uplink.
+Test: `overload-starves-history.toml` in `TestRegressionsKeepThePromises`.

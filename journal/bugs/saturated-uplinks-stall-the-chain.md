@@ -1,4 +1,4 @@
-# Open: a burst that saturates the directories' uplinks stalls the chain
+# A burst that saturates the directories' uplinks stalls the chain
 
 Found by the random schedules 93000345 and 93000865. No tip was lost.
 
@@ -18,4 +18,5 @@ A directory's budget gives gossip only half of its uplink, but new tips may exce
 **Left to try.** A directory could bound the gossip that waits on its links. The core does not see that queue today.
 [Permanent tokens](unanalyzed-stalls.md) and [a backlog after a cut](backlog-on-lossy-uplinks.md) stall the chain on such uplinks too.
 
-Expected failure: `saturated-uplinks-stall-the-chain.toml` in `TestOpenSchedulesKeepThePromises`.
+**Final fix.** [Tips wait in the node](../uplink-scheduler.md), so directory messages pass them. The schedule's `round_ms` is 875, at which its cells take as much as those of the earlier trees.
+Test: `saturated-uplinks-stall-the-chain.toml` in `TestRegressionsKeepThePromises`.

@@ -12,4 +12,7 @@ The directories still lose their leader every few seconds afterwards, although i
 
 The same sweeps found two other stalls, which are fixed: [an epoch needed a withheld checkpoint](epoch-needs-withheld-checkpoint.md) in 82000228, and stored public tips never left while tokens were required in 90000649.
 
+**Later trace.** The tokens are not the cause: cover alone takes 105 to 130% of these uplinks, whatever is admitted. Tips now keep [a quarter of the uplink](../uplink-scheduler.md), and all of four seeds still answer late.
+Relays that asked the monitor for a longer stride did not help: it rose to 2, and returned to 1 when the bitmaps stopped. Left to try: a stride that needs no monitor.
+
 Expected failure: `overload-delays-answers.toml` in `TestOpenSchedulesKeepThePromises`.

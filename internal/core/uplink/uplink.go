@@ -19,8 +19,10 @@ const (
 	refillMargin = 5 * time.Millisecond
 	// maxDebt bounds the queue that the Budget assumes, because a router drops the rest.
 	maxDebt = 500 * time.Millisecond
-	// One reply passes in each starvationTimeout, so that a rate below the cover traffic cannot keep a tip in its node.
-	starvationTimeout = time.Second
+	// Once cells and control traffic alone have filled the uplink for starvationTimeout, tips get one part in
+	// starvedShareDivisor of it. A lost cell only causes a retry, but accepted tips must spread.
+	starvationTimeout   = time.Second
+	starvedShareDivisor = 4
 )
 
 // DatagramOverhead is the IP and UDP headers, and those of the transport.
@@ -50,9 +52,9 @@ const (
 type Budget struct {
 	nanosecondsPerByte float64
 	idleAt             clock.Local
-	// backloggedSince is the start of the present queue, or when waiting traffic last joined it.
-	backloggedSince clock.Local
-	busyDurations   [classCount]time.Duration
+	// From starvedAt on, waiting traffic may join the present queue.
+	starvedAt     clock.Local
+	busyDurations [classCount]time.Duration
 }
 
 // NewBudget returns the budget of an uplink with the given rate.
@@ -70,17 +72,19 @@ func (budget *Budget) GetDuration(size int) time.Duration {
 
 // Spend accounts for size bytes, with their headers, that are sent at now.
 func (budget *Budget) Spend(now clock.Local, class Class, size int) {
-	if class != ClassControl || budget.GetQueueDelay(now) < maxQueueDelay {
-		budget.backloggedSince = now
-	}
 	duration := budget.GetDuration(size)
+	if budget.GetQueueDelay(now) < maxQueueDelay {
+		budget.starvedAt = now.Add(starvationTimeout)
+	} else if class > ClassControl {
+		budget.starvedAt = max(budget.starvedAt, now.Add(-starvedShareDivisor*maxQueueDelay)).Add(starvedShareDivisor * duration)
+	}
 	budget.idleAt = min(max(budget.idleAt, now).Add(duration), now.Add(maxDebt))
 	budget.busyDurations[class] += duration
 }
 
 // HasSpare reports whether waiting traffic may leave at now.
 func (budget *Budget) HasSpare(now clock.Local) bool {
-	return budget.GetQueueDelay(now) < maxQueueDelay || now.Sub(budget.backloggedSince) >= starvationTimeout
+	return budget.GetQueueDelay(now) < maxQueueDelay || now >= budget.starvedAt
 }
 
 // GetQueueDelay returns how long the uplink needs for what has been sent until now.
@@ -90,7 +94,7 @@ func (budget *Budget) GetQueueDelay(now clock.Local) time.Duration {
 
 // GetRefillTime returns when waiting traffic should be served next, so that the uplink does not idle.
 func (budget *Budget) GetRefillTime() clock.Local {
-	return min(budget.idleAt.Add(-refillMargin), budget.backloggedSince.Add(starvationTimeout))
+	return min(budget.idleAt.Add(-refillMargin), budget.starvedAt)
 }
 
 // GetBusyDuration returns the transmission time of all that lowest and the classes above it have sent.

@@ -33,15 +33,15 @@ func TestTipsWaitUntilTheUplinkHasCarriedTheCells(t *testing.T) {
 	}
 }
 
-func TestCellsBeyondTheRateLeaveOneReplyPerSecond(t *testing.T) {
-	budget, replyCount := uplink.NewBudget(1), 0
-	for now := start; now < start.Add(10500*time.Millisecond); now = now.Add(100 * time.Millisecond) {
-		for budget.Spend(now, uplink.ClassControl, 50_000); budget.HasSpare(now); replyCount++ {
-			budget.Spend(now, uplink.ClassNewTips, 4000)
+func TestCellsBeyondTheRateLeaveAQuarterToTips(t *testing.T) {
+	budget, sentSize := uplink.NewBudget(1), 0
+	for now := start; now < start.Add(11*time.Second); now = now.Add(100 * time.Millisecond) {
+		for budget.Spend(now, uplink.ClassControl, 50_000); budget.HasSpare(now); sentSize += 1000 {
+			budget.Spend(now, uplink.ClassNewTips, 1000)
 		}
 	}
-	if replyCount != 10 {
-		t.Errorf("%d replies have left in 10 s; expected 10", replyCount)
+	if sentSize < 300_000 || sentSize > 320_000 {
+		t.Errorf("%d bytes of tips have left in the 10 s after the timeout; expected a quarter of 1 Mbit/s", sentSize)
 	}
 }
 
