@@ -41,8 +41,9 @@ type Class uint8
 
 // The values of Class.
 const (
-	// ClassControl never waits: cells, other packets, directory messages, new checkpoints, offers and requests.
-	ClassControl Class = iota
+	ClassCells Class = iota
+	// ClassControl does not wait either: other packets, directory messages, new checkpoints, offers and requests.
+	ClassControl
 	ClassNewTips
 	ClassHistory
 	classCount
@@ -80,6 +81,15 @@ func (budget *Budget) Spend(now clock.Local, class Class, size int) {
 	}
 	budget.idleAt = min(max(budget.idleAt, now).Add(duration), now.Add(maxDebt))
 	budget.busyDurations[class] += duration
+}
+
+// SpendPacket is Spend for a packet.
+func (budget *Budget) SpendPacket(now clock.Local, packet wire.Packet) {
+	class := ClassControl
+	if packet.Cell != nil {
+		class = ClassCells
+	}
+	budget.Spend(now, class, EstimateWireSize(packet))
 }
 
 // HasSpare reports whether waiting traffic may leave at now.
