@@ -15,10 +15,6 @@ const (
 	// Even if cells fill the uplink, minTipShare of it is reported, so that a few tips pass.
 	minTipShare = 0.05
 
-	// Cells are excessive beyond maxCellShare of the uplink at a stride of 1. That share has the time constant cellHorizon.
-	maxCellShare = 0.6
-	cellHorizon  = 10 * time.Second
-
 	// A lag beyond limitLag counts as a limit once it has lasted for minBacklogDuration. After a stall of the links, the backlog drains sooner.
 	limitLag           = 1500 * time.Millisecond
 	minBacklogDuration = 6 * time.Second
@@ -33,9 +29,7 @@ type capacityMeter struct {
 	byteRate float64
 	// The shares of the uplink are moving averages. arrivedShare is what one copy of each tip would take.
 	controlShare, tipShare, arrivedShare float64
-	// cellShare is multiplied by the stride.
-	cellShare                                   float64
-	cellDuration, controlDuration, busyDuration time.Duration
+	controlDuration, busyDuration        time.Duration
 
 	// A slow processor, loss or too high an upload_mbit_s shows only as a lasting backlog. measuredLimit is the byte rate
 	// during the latest one, or 0. arrivedRate is the present one.
@@ -43,7 +37,7 @@ type capacityMeter struct {
 	backlogDuration            time.Duration
 }
 
-func (meter *capacityMeter) update(elapsed time.Duration, arrivedSize float64, stride int, hasBacklog bool) {
+func (meter *capacityMeter) update(elapsed time.Duration, arrivedSize float64, hasBacklog bool) {
 	controlDuration, busyDuration := meter.uplink.GetBusyDuration(uplink.ClassControl), meter.uplink.GetBusyDuration(uplink.ClassNewTips)
 	controlSeconds, busySeconds := (controlDuration - meter.controlDuration).Seconds(), (busyDuration - meter.busyDuration).Seconds()
 	meter.controlDuration, meter.busyDuration = controlDuration, busyDuration
@@ -51,9 +45,6 @@ func (meter *capacityMeter) update(elapsed time.Duration, arrivedSize float64, s
 		*average += (amount - *average*elapsed.Seconds()) / horizon.Seconds()
 	}
 	uplinkRate := meter.uplink.GetByteRate()
-	cellDuration := meter.uplink.GetBusyDuration(uplink.ClassCells)
-	addSample(&meter.cellShare, float64(stride)*(cellDuration-meter.cellDuration).Seconds(), cellHorizon)
-	meter.cellDuration = cellDuration
 	addSample(&meter.controlShare, controlSeconds, capacityHorizon)
 	addSample(&meter.tipShare, busySeconds-controlSeconds, capacityHorizon)
 	addSample(&meter.arrivedShare, arrivedSize/uplinkRate, capacityHorizon)
@@ -67,9 +58,6 @@ func (meter *capacityMeter) update(elapsed time.Duration, arrivedSize float64, s
 		meter.byteRate = max(meter.measuredLimit, minLoad*min(meter.byteRate, maxLimitFloorRate))
 	}
 }
-
-// AreCellsExcessive reports whether the cells of every round would leave too little of the uplink for gossip. Cover does not follow admission.
-func (meter *Meter) AreCellsExcessive() bool { return meter.relay.cellShare > maxCellShare }
 
 // maxLimitFloorRate is 20 Mbit/s. A backlog lowers the estimate to no less than minLoad of that, or of a slower uplink's own.
 const maxLimitFloorRate = 2.5e6

@@ -178,7 +178,7 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	elapsed = min(elapsed, rateHorizon)
 	count, seconds, decay := meter.newCount, elapsed.Seconds(), math.Exp(-elapsed.Seconds()/rateHorizon.Seconds())
 	meter.updatedAt, meter.lag, meter.newCount, meter.rate = now, lag, 0, decay*meter.rate+(1-decay)*count/seconds
-	meter.relay.update(elapsed, count*meter.meanSize, meter.stride, lag > limitLag && meter.IsLoaded())
+	meter.relay.update(elapsed, count*meter.meanSize, lag > limitLag && meter.IsLoaded())
 	meter.updateCapacity()
 
 	meter.flood.update(meter, count, elapsed, lag)

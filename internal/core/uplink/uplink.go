@@ -41,9 +41,8 @@ type Class uint8
 
 // The values of Class.
 const (
-	ClassCells Class = iota
-	// ClassControl does not wait either: other packets, directory messages, new checkpoints, offers and requests.
-	ClassControl
+	// ClassControl never waits: cells, other packets, directory messages, new checkpoints, offers and requests.
+	ClassControl Class = iota
 	ClassNewTips
 	ClassHistory
 	classCount
@@ -81,15 +80,6 @@ func (budget *Budget) Spend(now clock.Local, class Class, size int) {
 	}
 	budget.idleAt = min(max(budget.idleAt, now).Add(duration), now.Add(maxDebt))
 	budget.busyDurations[class] += duration
-}
-
-// SpendPacket is Spend for a packet.
-func (budget *Budget) SpendPacket(now clock.Local, packet wire.Packet) {
-	class := ClassControl
-	if packet.Cell != nil {
-		class = ClassCells
-	}
-	budget.Spend(now, class, EstimateWireSize(packet))
 }
 
 // HasSpare reports whether waiting traffic may leave at now.

@@ -36,7 +36,7 @@ func TestTipsWaitUntilTheUplinkHasCarriedTheCells(t *testing.T) {
 func TestCellsBeyondTheRateLeaveAQuarterToTips(t *testing.T) {
 	budget, sentSize := uplink.NewBudget(1), 0
 	for now := start; now < start.Add(11*time.Second); now = now.Add(100 * time.Millisecond) {
-		for budget.Spend(now, uplink.ClassCells, 50_000); budget.HasSpare(now); sentSize += 1000 {
+		for budget.Spend(now, uplink.ClassControl, 50_000); budget.HasSpare(now); sentSize += 1000 {
 			budget.Spend(now, uplink.ClassNewTips, 1000)
 		}
 	}

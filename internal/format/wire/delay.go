@@ -25,7 +25,6 @@ type Delays struct {
 	Transit Delay
 	// Scheduling runs from the expiry of a timer until the relay's host runs it.
 	Scheduling Delay
-	// Queueing is the median of that for a timer which other nodes on the host do not share. It is near 0 while the host has idle time,
-	// unless cells fill the uplink.
+	// Queueing is the median of that for a timer which other nodes on the host do not share. It is near 0 while the host has idle time.
 	Queueing Delay
 }
