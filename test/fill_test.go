@@ -8,13 +8,14 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/host/devnet"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 )
 
 // fillLog lets fill append to the log of a node that is not running, and passes it
 // the current time.
 func fillLog(t testing.TB, network *devnet.Network, index int, fill func(log inbox.Log, now clock.Network)) {
-	opened, err := store.Open(network.Nodes[index].Config.DataDir, store.Options{Network: network.Roster.NetworkID()})
+	opened, err := store.Open(network.Nodes[index].Config.DataDir, inboxlog.Options{Network: network.Roster.NetworkID()})
 	checkNoError(t, err)
 	fill(opened.Log(), clock.Network(time.Now().UnixNano()))
 	checkNoError(t, opened.Close())

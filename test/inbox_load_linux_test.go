@@ -21,6 +21,7 @@ import (
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/apitest"
 )
@@ -35,7 +36,7 @@ var (
 func TestInboxUnderLoad(t *testing.T) {
 	const token, maxRowCount = "0123456789abcdef", 200
 	ctx := startParallelTest(t)
-	opened, err := store.Open(t.TempDir(), store.Options{RetentionSize: 256 << 20})
+	opened, err := store.Open(t.TempDir(), inboxlog.Options{RetentionSize: 256 << 20})
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, opened.Close()) })
 	server := apitest.StartServer(t, token, api.NewHandler(token, t.TempDir(), idleBackend{}, opened))

@@ -24,6 +24,7 @@ import (
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/apitest"
 	"treecast/internal/testutil/messagetest"
@@ -54,7 +55,7 @@ func startReadingTest(t *testing.T) readingFixture {
 // startLogServer returns a readingFixture without a browser.
 func startLogServer(t *testing.T) readingFixture {
 	const token = "0123456789abcdef"
-	opened, err := store.Open(t.TempDir(), store.Options{RetentionAge: 24 * time.Hour})
+	opened, err := store.Open(t.TempDir(), inboxlog.Options{RetentionAge: 24 * time.Hour})
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, opened.Close()) })
 	server := apitest.StartServer(t, token, api.NewHandler(token, t.TempDir(), idleBackend{}, opened))

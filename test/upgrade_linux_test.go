@@ -18,7 +18,7 @@ import (
 	"treecast/client"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 var previousRelease = flag.String(
@@ -241,7 +241,7 @@ func waitForParameters(operator *host, desks []*host, expected roster.Parameters
 	checkNoError(t, err)
 	var published *roster.Roster
 	waitUntil(operator.ctx, t, fmt.Sprintf("the roster has %+v", expected), func() bool {
-		published, err = store.MapRoster(settings.RosterFile, settings.OperatorKey)
+		published, err = rosterfile.ReadRoster(settings.RosterFile, settings.OperatorKey)
 		return err == nil && reflect.DeepEqual(published.Parameters, expected)
 	})
 	for _, desk := range desks {

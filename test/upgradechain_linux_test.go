@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"treecast/client"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // TestUpgradeWithCheckpoints follows the steps of CHANGELOG.md for an upgrade from a release that has checkpoints, one host at a time.
@@ -48,7 +48,7 @@ func checkCursorFileUpgrade(ctx context.Context, t *testing.T) {
 		waitUntil(ctx, t, "the cursor file has passed the "+string(step.kind), func() bool {
 			entry, err := desk.Client.GetMessage(ctx, receipt.ID)
 			content, _ := os.ReadFile(cursorPath)
-			return err == nil && store.CompareCursors(strings.TrimSpace(string(content)), entry.Cursor) >= 0
+			return err == nil && inboxlog.CompareCursors(strings.TrimSpace(string(content)), entry.Cursor) >= 0
 		})
 		checkNoError(t, command.Process.Kill())
 		if _ = command.Wait(); len(keys) != 1 || <-keys != receipt.ID {

@@ -21,6 +21,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/rostertest"
 	"treecast/internal/testutil/transporttest"
@@ -117,7 +118,7 @@ func fillLogs(b *testing.B, operator keys.OperatorPrivate, messageCount, channel
 	var listings []chain.Listing
 	var stores []*store.Store
 	for _, directory := range dataDirectories {
-		opened, err := store.Open(directory, store.Options{Network: network})
+		opened, err := store.Open(directory, inboxlog.Options{Network: network})
 		requireNoError(b, err)
 		stores = append(stores, opened)
 	}

@@ -17,7 +17,7 @@ import (
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
 	"treecast/internal/host/diskio"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 // backupRevision is the content of a backup's revision file. It also replaces the file of a
@@ -86,8 +86,8 @@ func (operator *Operator) readBackupFiles() (files []backupFile, err error) {
 }
 
 // getBackupRosterDirectory returns the rosters under the default data_dir, where a backup has them whatever its configuration says.
-func getBackupRosterDirectory(stateDirectory string, operatorKey keys.OperatorPublic) store.RosterDirectory {
-	return store.NewRosterDirectory(filepath.Join(stateDirectory, directoryName, desk.NewSettings(operatorKey, 0).DataDir), operatorKey)
+func getBackupRosterDirectory(stateDirectory string, operatorKey keys.OperatorPublic) rosterfile.Directory {
+	return rosterfile.NewDirectory(filepath.Join(stateDirectory, directoryName, desk.NewSettings(operatorKey, 0).DataDir), operatorKey)
 }
 
 // restoreRosters copies a backup's rosters to the configured data_dir, unless that has later ones.
@@ -96,7 +96,7 @@ func (operator *Operator) restoreRosters() error {
 	if err != nil {
 		return err
 	}
-	configured := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey)
+	configured := rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey)
 	present := configured.MapAll()
 	for _, copied := range getBackupRosterDirectory(operator.path, settings.OperatorKey).MapAll() {
 		if !slices.ContainsFunc(present, func(stored *roster.Roster) bool { return !isNewer(copied, stored) }) {

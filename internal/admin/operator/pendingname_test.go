@@ -6,7 +6,7 @@ import (
 
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 func TestNameIsCertifiedForTheRosterInForce(t *testing.T) {
@@ -25,7 +25,7 @@ func TestNameIsCertifiedForTheRosterInForce(t *testing.T) {
 				checkNoError(t, err)
 				first, err := f.findNewestRoster()
 				checkNoError(t, err)
-				checkNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(first))
+				checkNoError(t, rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(first))
 				change(f)
 				next, service := f.publishRoster(), f.createServer()
 				for _, inForce := range []*roster.Roster{first, next} {

@@ -8,7 +8,7 @@ import (
 	"treecast/internal/admin/rotation"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 func TestBackupHasTheRosterInForceWhileAnotherIsPending(t *testing.T) {
@@ -17,7 +17,7 @@ func TestBackupHasTheRosterInForceWhileAnotherIsPending(t *testing.T) {
 	checkNoError(t, err)
 	inForce, err := f.findNewestRoster()
 	checkNoError(t, err)
-	checkNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(inForce))
+	checkNoError(t, rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(inForce))
 	f.publishChange()
 	rosters, err := f.restoreBackup().listRosters()
 	if checkNoError(t, err); len(rosters) != 2 || rosters[1].Serial != inForce.Serial {
@@ -54,7 +54,7 @@ func TestRestoredNodeFindsTheRosterInForceInAnotherDataDirectory(t *testing.T) {
 	checkNoError(t, desk.SaveSettings(f.GetNodeConfigFile(), settings))
 	inForce, err := f.findNewestRoster()
 	checkNoError(t, err)
-	checkNoError(t, store.NewRosterDirectory(f.getPath("directory/other"), settings.OperatorKey).WriteRoster(inForce))
+	checkNoError(t, rosterfile.NewDirectory(f.getPath("directory/other"), settings.OperatorKey).WriteRoster(inForce))
 	f.publishChange()
 	restored := f.restoreBackup()
 	checkNoError(t, restored.restoreRosters())

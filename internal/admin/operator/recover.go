@@ -14,7 +14,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/desk"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 // ErrNothingToRecover is the result of Recover for a registry that is current.
@@ -96,7 +96,7 @@ func (operator *Operator) ImportRoster(path string) error {
 	var imported *roster.Roster
 	for _, path := range paths {
 		var candidate *roster.Roster
-		if candidate, err = store.MapRoster(path, network.Operator); err == nil && isNewer(candidate, imported) {
+		if candidate, err = rosterfile.ReadRoster(path, network.Operator); err == nil && isNewer(candidate, imported) {
 			imported = candidate
 		}
 	}

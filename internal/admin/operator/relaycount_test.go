@@ -13,7 +13,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 var lossSeedCount = flag.Int("loss-seeds", 12, "the number of seeds of TestRelayCountsRuleOutNoPossibleLoss")
@@ -74,7 +74,7 @@ func (model *lossModel) getNewest() *roster.Roster { return model.spread[len(mod
 func (model *lossModel) storeRosters(rosters ...*roster.Roster) {
 	settings, err := config.Load(model.GetNodeConfigFile())
 	checkNoError(model.t, err)
-	directory := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey)
+	directory := rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey)
 	var serials []uint64
 	for _, stored := range rosters {
 		checkNoError(model.t, directory.WriteRoster(stored))

@@ -10,7 +10,7 @@ import (
 	"treecast/internal/admin/appointment"
 	"treecast/internal/admin/rotation"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 func TestRelayCannotForgeOutputOrHideItsExclusion(t *testing.T) {
@@ -49,7 +49,7 @@ func TestAdoptedRosterThatTheNodeNeverStoresProlongsNoRelayCount(t *testing.T) {
 	settings, err := config.Load(restored.GetNodeConfigFile())
 	first, findErr := restored.findNewestRoster()
 	checkNoError(t, errors.Join(err, findErr))
-	checkNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(first))
+	checkNoError(t, rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(first))
 	f.publishChange()
 	checkNoError(t, f.Revoke([]string{"0", "change"}))
 	adopted := f.publishRoster()

@@ -16,7 +16,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/diskio"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 // readRoster returns the roster that was published last. It returns nil if the file is missing
@@ -63,7 +63,7 @@ func (operator *Operator) listRosters() ([]*roster.Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	rosters := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll()
+	rosters := rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).MapAll()
 	if published != nil {
 		rosters = slices.Insert(rosters, 0, published)
 	}

@@ -1,13 +1,13 @@
 package api
 
-import "treecast/internal/host/store"
+import "treecast/internal/host/inboxlog"
 
-func isAmendment(entry store.Entry) bool {
+func isAmendment(entry inboxlog.Entry) bool {
 	return entry.Annotation != nil && entry.Annotation.Kind != ""
 }
 
 // matchesAmendedTip reports whether entry corrects or retracts a tip that matches.
-func (filter *entryFilter) matchesAmendedTip(entry store.Entry) bool {
+func (filter *entryFilter) matchesAmendedTip(entry inboxlog.Entry) bool {
 	annotation := entry.Annotation
 	switch {
 	case !isAmendment(entry):
@@ -19,7 +19,7 @@ func (filter *entryFilter) matchesAmendedTip(entry store.Entry) bool {
 }
 
 // markUnmatched returns a selected entry, with IsUnmatched if it is an amendment, and neither it nor a stored tip matches.
-func (filter *entryFilter) markUnmatched(entry store.Entry) store.Entry {
+func (filter *entryFilter) markUnmatched(entry inboxlog.Entry) inboxlog.Entry {
 	if !isAmendment(entry) || filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) {
 		return entry
 	}
@@ -31,7 +31,7 @@ func (filter *entryFilter) markUnmatched(entry store.Entry) store.Entry {
 }
 
 // matchesPin also tests the pin's amendment, which may no longer be an entry of its own.
-func (filter *entryFilter) matchesPin(pin store.Entry) bool {
+func (filter *entryFilter) matchesPin(pin inboxlog.Entry) bool {
 	if annotation := pin.Annotation; annotation != nil && annotation.Amendment != nil && len(annotation.Amendment.Payload) > 0 &&
 		filter.matchesMessage(pin.Message.Tag(), annotation.Amendment.Payload) {
 		return true

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"treecast/client"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 func TestAmendmentMatchesLikeItsTipOrElseEveryStream(t *testing.T) {
@@ -16,8 +16,8 @@ func TestAmendmentMatchesLikeItsTipOrElseEveryStream(t *testing.T) {
 		isSearch, expected bool
 	}{{"01", "The harbor", true, true}, {"01", "The council", false, false}, {"", "", false, true}, {"", "", true, false}} {
 		filter.omitsUnknownTips = test.isSearch
-		annotation := &store.Annotation{Annotation: client.Annotation{Kind: client.KindRetraction, TipID: test.tipID}, TipText: []byte(test.tipText)}
-		if filter.matchesEntry(store.Entry{Message: signChannel(t, 1, 1)[0], Annotation: annotation}) != test.expected {
+		annotation := &inboxlog.Annotation{Annotation: client.Annotation{Kind: client.KindRetraction, TipID: test.tipID}, TipText: []byte(test.tipText)}
+		if filter.matchesEntry(inboxlog.Entry{Message: signChannel(t, 1, 1)[0], Annotation: annotation}) != test.expected {
 			t.Errorf("%+v has the opposite result", test)
 		}
 	}

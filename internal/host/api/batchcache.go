@@ -5,13 +5,13 @@ import (
 	"sync"
 
 	"treecast/internal/core/recent"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
-	"treecast/internal/host/store"
 )
 
 // entryBatch is up to batchEntryCount consecutive entries. It is immutable.
 type entryBatch struct {
-	entries    []store.Entry
+	entries    []inboxlog.Entry
 	nextCursor string
 	// getDocuments returns a document for each entry, or nil for a gap.
 	getDocuments func() []*query.Document
@@ -48,7 +48,7 @@ func (cache *batchCache) readBatch(log LogReader, after string) (entryBatch, err
 	}
 	batch, err := readBatch(log, after)
 	// An annotation changes with later entries, and a gap can end.
-	if len(batch.entries) > 0 && !slices.ContainsFunc(batch.entries, func(entry store.Entry) bool { return entry.Annotation != nil || entry.Gap != nil }) {
+	if len(batch.entries) > 0 && !slices.ContainsFunc(batch.entries, func(entry inboxlog.Entry) bool { return entry.Annotation != nil || entry.Gap != nil }) {
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
 		cache.batchByCursor.Capacity = batchCacheCapacity

@@ -9,8 +9,8 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/node"
 	"treecast/internal/format/message"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
-	"treecast/internal/host/store"
 )
 
 func TestSearchPassesAnyNumberOfSkips(t *testing.T) {
@@ -40,7 +40,7 @@ func TestCachedBatchHidesNoChangeOfStatus(t *testing.T) {
 	var cache batchCache
 	tip := signChannel(t, 1, 1)[0]
 	for _, status := range []client.TipStatus{"", client.StatusRetracted} {
-		batch, err := cache.readBatch(repeatingLog{{Message: tip, Annotation: &store.Annotation{Annotation: client.Annotation{Status: status}}}}, "")
+		batch, err := cache.readBatch(repeatingLog{{Message: tip, Annotation: &inboxlog.Annotation{Annotation: client.Annotation{Status: status}}}}, "")
 		if err != nil || batch.entries[0].Annotation.Status != status {
 			t.Errorf("the annotation is %+v with the error %v; expected the status %q", batch.entries[0].Annotation, err, status)
 		}
@@ -61,7 +61,7 @@ func TestWatchCountsAnEarlyAmendmentWithItsTip(t *testing.T) {
 		{client.Annotation{AuthorKey: "b", AcceptsReplies: true}, "airport", 0},
 		{client.Annotation{AuthorKey: "a", AcceptsReplies: true}, "harbor", 2},
 	} {
-		watch.countMessage(store.Entry{Annotation: &store.Annotation{Annotation: step.annotation}}, query.NewDocument([]byte(step.text)))
+		watch.countMessage(inboxlog.Entry{Annotation: &inboxlog.Annotation{Annotation: step.annotation}}, query.NewDocument([]byte(step.text)))
 		if watch.matches.count != step.expectedCount {
 			t.Errorf("after %+v, the count is %d", step, watch.matches.count)
 		}
@@ -112,7 +112,7 @@ func TestPinMatchesByItsAmendment(t *testing.T) {
 	filter := entryFilter{query: parsed}
 	for text, expected := range map[string]bool{"the dredging license": true, "the permit": false} {
 		annotation := client.Annotation{Status: client.StatusCorrected, Amendment: &client.Amendment{Payload: []byte(text)}}
-		if pin := (store.Entry{Message: signChannel(t, 1, 1)[0], Annotation: &store.Annotation{Annotation: annotation}}); filter.matchesPin(pin) != expected {
+		if pin := (inboxlog.Entry{Message: signChannel(t, 1, 1)[0], Annotation: &inboxlog.Annotation{Annotation: annotation}}); filter.matchesPin(pin) != expected {
 			t.Errorf("the pin with the correction %q matches: %t", text, !expected)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/format/clock"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // entryEncoder formats a receive time once for all entries of one second.
@@ -28,7 +28,7 @@ type eventEncoder struct {
 }
 
 // writeEvents sends entries as server-sent events, or idleText if there are none. It reports whether the client is still reading.
-func (encoder *eventEncoder) writeEvents(writer http.ResponseWriter, entries []store.Entry, idleText string) bool {
+func (encoder *eventEncoder) writeEvents(writer http.ResponseWriter, entries []inboxlog.Entry, idleText string) bool {
 	const largeEventSize = 6 << 10
 	buffer := encoder.buffer[:0]
 	if len(entries) == 0 {
@@ -50,7 +50,7 @@ func (encoder *eventEncoder) writeEvents(writer http.ResponseWriter, entries []s
 
 // appendListItem appends the entry at index of a JSON array. Package client relies
 // on each entry having a line of its own.
-func (encoder *entryEncoder) appendListItem(buffer []byte, entry store.Entry, index int) []byte {
+func (encoder *entryEncoder) appendListItem(buffer []byte, entry inboxlog.Entry, index int) []byte {
 	if index > 0 {
 		buffer = append(buffer, ',')
 	}
@@ -62,7 +62,7 @@ func (encoder *entryEncoder) appendListItem(buffer []byte, entry store.Entry, in
 // The members that differ between nodes come first, so that the lab can compare the
 // rest as bytes. The payload is last, which lets package client decode it without a
 // JSON scan.
-func (encoder *entryEncoder) appendEntry(buffer []byte, entry store.Entry) []byte {
+func (encoder *entryEncoder) appendEntry(buffer []byte, entry inboxlog.Entry) []byte {
 	if entry.Gap != nil {
 		encoded, _ := json.Marshal(convertGap(entry)) // Every clock.Network has a valid year.
 		return append(buffer, encoded...)
@@ -112,13 +112,13 @@ func appendBase64(buffer, data []byte) []byte {
 	return buffer[:len(buffer)+size]
 }
 
-func convertGap(stored store.Entry) client.Entry {
+func convertGap(stored inboxlog.Entry) client.Entry {
 	gap := stored.Gap
 	entry := client.Entry{Cursor: stored.Cursor, Gap: &client.Gap{EntryCount: gap.EntryCount}}
 	switch missed := gap.Missed; {
-	case gap.Reason == store.GapRetention:
+	case gap.Reason == inboxlog.GapRetention:
 		entry.Gap.Kind = client.GapRetention
-	case gap.Reason == store.GapUnreadable:
+	case gap.Reason == inboxlog.GapUnreadable:
 		entry.Gap.Kind = client.GapUnreadable
 	case missed.IsSkip():
 		entry.Gap = convertSkips(stored.SkippedIDs)

@@ -9,6 +9,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 )
 
@@ -55,8 +56,8 @@ var errorCodeByCause = []struct {
 	{store.ErrTooManyPins, client.CodeInvalidRequest},
 	{store.ErrTooManyWatches, client.CodeInvalidRequest},
 	{store.ErrListNotWritten, client.CodeStorageFailed},
-	{store.ErrMalformedCursor, client.CodeInvalidRequest},
-	{store.ErrUnknownCursor, client.CodeUnknownCursor},
+	{inboxlog.ErrMalformedCursor, client.CodeInvalidRequest},
+	{inboxlog.ErrUnknownCursor, client.CodeUnknownCursor},
 }
 
 func newError(code client.ErrorCode, format string, arguments ...any) *client.Error {

@@ -7,8 +7,8 @@ import (
 
 	"treecast/client"
 	"treecast/internal/format/message"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
-	"treecast/internal/host/store"
 )
 
 // appendFilterParameters appends the names of the parameters that parseFilter reads.
@@ -79,7 +79,7 @@ func (filter *entryFilter) matchesMessage(tag message.Tag, payload []byte) bool 
 }
 
 // matchesEntry is true for a gap that may stand for a matching message.
-func (filter *entryFilter) matchesEntry(entry store.Entry) bool {
+func (filter *entryFilter) matchesEntry(entry inboxlog.Entry) bool {
 	if entry.Gap != nil && entry.Gap.Missed.RepeatsSkip() && len(filter.tag) == 0 {
 		return filter.isEmpty()
 	}
@@ -90,7 +90,7 @@ func (filter *entryFilter) matchesEntry(entry store.Entry) bool {
 }
 
 // selectEntries returns the entries of batch for which matchesEntry is true.
-func (filter *entryFilter) selectEntries(batch entryBatch) (selected []store.Entry) {
+func (filter *entryFilter) selectEntries(batch entryBatch) (selected []inboxlog.Entry) {
 	if filter.isEmpty() {
 		return batch.entries
 	}

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/messagetest"
 )
@@ -60,7 +61,7 @@ func TestFiltersOfPagesAndStreamsKeepMatchesAndGaps(t *testing.T) {
 
 func TestFilteredStreamReportsItsCursorWhileNothingMatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		opened, err := store.Open(t.TempDir(), store.Options{})
+		opened, err := store.Open(t.TempDir(), inboxlog.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -90,13 +91,13 @@ func TestFilteredStreamReportsItsCursorWhileNothingMatches(t *testing.T) {
 // hidingLog shows no entry, as a log of questions and answers does.
 type hidingLog struct{ *store.Store }
 
-func (log hidingLog) ReadEntries(after string, limit int) ([]store.Entry, string, error) {
-	return store.ReadSelectedEntries(log.Store.ReadEntries, after, limit, func([]store.Entry) ([]store.Entry, error) { return nil, nil })
+func (log hidingLog) ReadEntries(after string, limit int) ([]inboxlog.Entry, string, error) {
+	return inboxlog.ReadSelectedEntries(log.Store.ReadEntries, after, limit, func([]inboxlog.Entry) ([]inboxlog.Entry, error) { return nil, nil })
 }
 
 func TestFilteredStreamReportsItsCursorAfterHiddenEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		opened, err := store.Open(t.TempDir(), store.Options{})
+		opened, err := store.Open(t.TempDir(), inboxlog.Options{})
 		requireNoError(t, err)
 		defer func() { _ = opened.Close() }()
 		connection, _ := startPipeRequest(t, hidingLog{opened}, "GET /v1/messages/stream?match=absent", "\r\n")

@@ -15,6 +15,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/host/conversation"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/apitest"
 )
@@ -80,7 +81,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, backend Backend) *fixture {
 	t.Helper()
-	opened, err := store.Open(t.TempDir(), store.Options{CommitInterval: time.Millisecond, RetentionAge: testRetentionAge})
+	opened, err := store.Open(t.TempDir(), inboxlog.Options{CommitInterval: time.Millisecond, RetentionAge: testRetentionAge})
 	if err != nil {
 		t.Fatal(err)
 	}

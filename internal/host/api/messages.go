@@ -14,6 +14,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/format/message"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 )
 
@@ -33,10 +34,10 @@ const (
 
 // LogReader reads the durable part of the delivery log. *store.Store implements it.
 type LogReader interface {
-	ReadEntries(after string, limit int) (entries []store.Entry, nextCursor string, err error)
-	SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error)
+	ReadEntries(after string, limit int) (entries []inboxlog.Entry, nextCursor string, err error)
+	SearchEntries(ctx context.Context, search inboxlog.Search) (nextCursor string, remainingCount uint64, err error)
 	StartSearchIndex()
-	FindEntry(id message.ID) (entry store.Entry, exists bool, err error)
+	FindEntry(id message.ID) (entry inboxlog.Entry, exists bool, err error)
 	WaitForEntries(ctx context.Context, after string) error
 	EndCursor() string
 	HistoryCursor() string
@@ -112,28 +113,28 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 func checkCursor(log LogReader, cursor string) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	if err := log.WaitForEntries(ctx, cursor); errors.Is(err, store.ErrUnknownCursor) || errors.Is(err, store.ErrMalformedCursor) {
+	if err := log.WaitForEntries(ctx, cursor); errors.Is(err, inboxlog.ErrUnknownCursor) || errors.Is(err, inboxlog.ErrMalformedCursor) {
 		return err
 	}
 	return nil
 }
 
 // readEntries is LogReader.ReadEntries for a log that ends at the cursor until, unless that is empty.
-func (handler *handler) readEntries(after, until string, limit int) ([]store.Entry, string, error) {
+func (handler *handler) readEntries(after, until string, limit int) ([]inboxlog.Entry, string, error) {
 	entries, nextCursor, err := handler.log.ReadEntries(after, limit)
-	if err != nil || until == "" || store.CompareCursors(nextCursor, until) <= 0 {
+	if err != nil || until == "" || inboxlog.CompareCursors(nextCursor, until) <= 0 {
 		return entries, nextCursor, err
 	}
 	keptCount := 0
 	for _, entry := range entries {
 		// A retention gap can start before until and end after it.
-		isRetention := entry.Gap != nil && entry.Gap.Reason == store.GapRetention
-		if store.CompareCursors(after, until) >= 0 || store.CompareCursors(entry.Cursor, until) > 0 && !isRetention {
+		isRetention := entry.Gap != nil && entry.Gap.Reason == inboxlog.GapRetention
+		if inboxlog.CompareCursors(after, until) >= 0 || inboxlog.CompareCursors(entry.Cursor, until) > 0 && !isRetention {
 			break
 		}
 		after, keptCount = entry.Cursor, keptCount+1
 	}
-	return entries[:keptCount], slices.MaxFunc([]string{after, until}, store.CompareCursors), nil
+	return entries[:keptCount], slices.MaxFunc([]string{after, until}, inboxlog.CompareCursors), nil
 }
 
 func parseLimit(query url.Values, defaultLimit, maxLimit int) (int, error) {
@@ -179,7 +180,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 			after = batch.entries[len(batch.entries)-1].Cursor
 		}
 		// The log hides replies, which a retention gap counts too.
-		hasSkippedEntries = hasSkippedEntries || store.CompareCursors(batch.nextCursor, after) > 0
+		hasSkippedEntries = hasSkippedEntries || inboxlog.CompareCursors(batch.nextCursor, after) > 0
 		after = batch.nextCursor
 		if len(entries) > 0 || !time.Now().Before(keepAliveTime) {
 			idleText := ": keep-alive\n\n"

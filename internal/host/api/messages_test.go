@@ -20,7 +20,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 func checkEntries(t *testing.T, entries []client.Entry, expected []*message.Message) {
@@ -64,15 +64,15 @@ func TestPagesCoverTheLog(t *testing.T) {
 
 func TestGapEncoding(t *testing.T) {
 	tag := message.Tag{1}
-	for expected, gap := range map[string]store.Gap{
-		`"gap":{"kind":"retention","entry_count":9}`:                         {Reason: store.GapRetention, EntryCount: 9},
-		`"gap":{"kind":"unreadable","entry_count":1}`:                        {Reason: store.GapUnreadable, EntryCount: 1},
-		`"gap":{"kind":"time","until":"1970-01-01T00:00:02Z"}`:               {Reason: store.GapMissed, Missed: inbox.Gap{Until: 2e9}},
-		`"tag":"` + tag.String() + `","sequence":4,"gap":{"kind":"channel"}`: {Reason: store.GapMissed, Missed: inbox.Gap{Tag: tag, Sequence: 4}},
+	for expected, gap := range map[string]inboxlog.Gap{
+		`"gap":{"kind":"retention","entry_count":9}`:                         {Reason: inboxlog.GapRetention, EntryCount: 9},
+		`"gap":{"kind":"unreadable","entry_count":1}`:                        {Reason: inboxlog.GapUnreadable, EntryCount: 1},
+		`"gap":{"kind":"time","until":"1970-01-01T00:00:02Z"}`:               {Reason: inboxlog.GapMissed, Missed: inbox.Gap{Until: 2e9}},
+		`"tag":"` + tag.String() + `","sequence":4,"gap":{"kind":"channel"}`: {Reason: inboxlog.GapMissed, Missed: inbox.Gap{Tag: tag, Sequence: 4}},
 
-		`"tag":"` + tag.String() + `","gap":{"kind":"blocked","until":"1970-01-01T00:00:02Z"}`: {Reason: store.GapMissed, Missed: inbox.Gap{Tag: tag, Until: 2e9}},
+		`"tag":"` + tag.String() + `","gap":{"kind":"blocked","until":"1970-01-01T00:00:02Z"}`: {Reason: inboxlog.GapMissed, Missed: inbox.Gap{Tag: tag, Until: 2e9}},
 	} {
-		if encoded := string(new(entryEncoder).appendEntry(nil, store.Entry{Cursor: "c", Gap: &gap})); encoded != `{"cursor":"c",`+expected+"}" {
+		if encoded := string(new(entryEncoder).appendEntry(nil, inboxlog.Entry{Cursor: "c", Gap: &gap})); encoded != `{"cursor":"c",`+expected+"}" {
 			t.Errorf("entry is %s; expected the members %s", encoded, expected)
 		}
 	}
@@ -86,7 +86,7 @@ func TestMessageEncodingEqualsStandardJSON(t *testing.T) {
 			Cursor: "c", ID: signed.ID().String(), Tag: signed.Tag().String(), Sequence: 1, Payload: signed.Payload(),
 			ReceivedAt: time.Unix(int64(appendTime.Seconds()), 0).UTC(),
 		})
-		encoded := encoder.appendEntry(nil, store.Entry{Cursor: "c", Message: signed, AppendTime: clock.Network(appendTime)})
+		encoded := encoder.appendEntry(nil, inboxlog.Entry{Cursor: "c", Message: signed, AppendTime: clock.Network(appendTime)})
 		if err != nil || string(encoded) != string(expected) {
 			t.Errorf("entry is %s; expected %s", encoded, expected)
 		}
@@ -128,14 +128,16 @@ func TestStreamResumesAcrossDisconnections(t *testing.T) {
 }
 
 // repeatingLog returns the same entries for every cursor.
-type repeatingLog []store.Entry
+type repeatingLog []inboxlog.Entry
 
-func (log repeatingLog) ReadEntries(string, int) ([]store.Entry, string, error) { return log, "c", nil }
-func (log repeatingLog) EndCursor() string                                      { return "c" }
-func (log repeatingLog) CheckHistoryCursor(string) error                        { return nil }
-func (log repeatingLog) HistoryCursor() string                                  { return "" }
-func (log repeatingLog) OutboxGeneration() uint64                               { return 0 }
-func (log repeatingLog) SearchEntries(context.Context, store.Search) (string, uint64, error) {
+func (log repeatingLog) ReadEntries(string, int) ([]inboxlog.Entry, string, error) {
+	return log, "c", nil
+}
+func (log repeatingLog) EndCursor() string               { return "c" }
+func (log repeatingLog) CheckHistoryCursor(string) error { return nil }
+func (log repeatingLog) HistoryCursor() string           { return "" }
+func (log repeatingLog) OutboxGeneration() uint64        { return 0 }
+func (log repeatingLog) SearchEntries(context.Context, inboxlog.Search) (string, uint64, error) {
 	return "", 0, nil
 }
 func (log repeatingLog) WaitForEntries(ctx context.Context, _ string) error {
@@ -267,7 +269,7 @@ func TestIdleStreamStaysOpen(t *testing.T) {
 }
 
 func BenchmarkAppendEntry(b *testing.B) {
-	entries := []store.Entry{{Cursor: "c", Message: signChannel(b, 1, message.MaxPayloadSize)[0]}}
+	entries := []inboxlog.Entry{{Cursor: "c", Message: signChannel(b, 1, message.MaxPayloadSize)[0]}}
 	var buffer []byte
 	var encoder entryEncoder
 	b.ReportAllocs()
@@ -276,8 +278,8 @@ func BenchmarkAppendEntry(b *testing.B) {
 	}
 }
 
-func (repeatingLog) FindEntry(message.ID) (store.Entry, bool, error) {
-	return store.Entry{}, false, nil
+func (repeatingLog) FindEntry(message.ID) (inboxlog.Entry, bool, error) {
+	return inboxlog.Entry{}, false, nil
 }
 
 // logStorage is a Storage of which only the log is used.

@@ -11,7 +11,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/inbox"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // The tests in directory test check the description against a running node. This
@@ -52,12 +52,12 @@ func TestDescriptionCoversRoutesFieldsAndCodes(t *testing.T) {
 			t.Errorf("openapi.yaml lacks the error code %s", code)
 		}
 	}
-	for _, gap := range []store.Gap{
-		{Reason: store.GapRetention, EntryCount: 9}, {Reason: store.GapUnreadable, EntryCount: 1},
-		{Reason: store.GapMissed, Missed: inbox.Gap{From: 1e9, Until: 2e9}}, {Reason: store.GapMissed, Missed: inbox.Gap{Sequence: 4}},
+	for _, gap := range []inboxlog.Gap{
+		{Reason: inboxlog.GapRetention, EntryCount: 9}, {Reason: inboxlog.GapUnreadable, EntryCount: 1},
+		{Reason: inboxlog.GapMissed, Missed: inbox.Gap{From: 1e9, Until: 2e9}}, {Reason: inboxlog.GapMissed, Missed: inbox.Gap{Sequence: 4}},
 	} {
 		var decoded any
-		if err = json.Unmarshal(new(entryEncoder).appendEntry(nil, store.Entry{Cursor: "c", Gap: &gap}), &decoded); err == nil {
+		if err = json.Unmarshal(new(entryEncoder).appendEntry(nil, inboxlog.Entry{Cursor: "c", Gap: &gap}), &decoded); err == nil {
 			err = schemas["Entry"].Value.VisitJSON(decoded)
 		}
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 const (
@@ -19,8 +19,8 @@ const (
 
 // PinStorage holds the copies of entries that outlive retention. *store.Store implements it.
 type PinStorage interface {
-	ListPins() ([]store.Entry, error)
-	AddPin(entry store.Entry) error
+	ListPins() ([]inboxlog.Entry, error)
+	AddPin(entry inboxlog.Entry) error
 	RemovePin(id message.ID) (existed bool, err error)
 }
 
@@ -34,24 +34,24 @@ func parsePathID(request *http.Request, pathPrefix string) (message.ID, error) {
 
 // findEntry searches the log and the pins for the ID in the request's path. A request to
 // another node would show it this desk's interest.
-func (handler *handler) findEntry(request *http.Request, pathPrefix string) (store.Entry, error) {
+func (handler *handler) findEntry(request *http.Request, pathPrefix string) (inboxlog.Entry, error) {
 	id, err := parsePathID(request, pathPrefix)
 	if err != nil {
-		return store.Entry{}, err
+		return inboxlog.Entry{}, err
 	}
 	entry, exists, logErr := handler.log.FindEntry(id)
 	if exists {
 		return entry, nil
 	}
 	pins, err := handler.log.ListPins()
-	if index := store.FindMessageIndex(pins, id); index >= 0 {
+	if index := inboxlog.FindMessageIndex(pins, id); index >= 0 {
 		return pins[index], nil
 	}
-	return store.Entry{}, cmp.Or[error](logErr, err,
+	return inboxlog.Entry{}, cmp.Or[error](logErr, err,
 		newError(client.CodeNotFound, "this node stores no message with this ID; it has not arrived, or retention has removed it"))
 }
 
-func writeEntry(writer http.ResponseWriter, entry store.Entry) {
+func writeEntry(writer http.ResponseWriter, entry inboxlog.Entry) {
 	writer.Header().Set("Content-Type", "application/json")
 	writeBatch(writer, append(new(entryEncoder).appendEntry(nil, entry), '\n'))
 }
@@ -74,7 +74,7 @@ func (handler *handler) servePinList(writer http.ResponseWriter, _ *http.Request
 		return err
 	}
 	if !filter.isEmpty() {
-		pins = slices.DeleteFunc(slices.Clone(pins), func(pin store.Entry) bool { return !filter.matchesPin(pin) })
+		pins = slices.DeleteFunc(slices.Clone(pins), func(pin inboxlog.Entry) bool { return !filter.matchesPin(pin) })
 	}
 	var encoder entryEncoder
 	buffer := []byte(`{"messages":[`)
@@ -95,7 +95,7 @@ func (handler *handler) servePinCreation(writer http.ResponseWriter, request *ht
 		return err
 	}
 	if !getCaller(request.Context()).hasScope(client.ScopeRead) {
-		entry.Annotation = &store.Annotation{} // Its empty text replaces the payload.
+		entry.Annotation = &inboxlog.Annotation{} // Its empty text replaces the payload.
 	}
 	writeEntry(writer, entry)
 	return nil

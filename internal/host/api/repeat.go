@@ -14,7 +14,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/host/conversation"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // The node cannot notice every rollback of its files, so a key that it lacks may have been stored and sent.
@@ -100,11 +100,11 @@ func (handler *handler) checkStamp(ctx context.Context, submission outbox.Submis
 func (handler *handler) checkLoggedSuccessors(ctx context.Context, payload []byte, stamp *idempotencyStamp) error {
 	isLogged := false
 	const maxScannedCount = 1 << 16
-	_, _, err := handler.log.SearchEntries(ctx, store.Search{
+	_, _, err := handler.log.SearchEntries(ctx, inboxlog.Search{
 		MaxEntryCount: maxScannedCount,
 		MayMatch:      func(_ message.Tag, stored []byte) bool { return conversation.HasSubmittedPayload(stored, payload) },
-		Visit: func(entry store.Entry) bool {
-			if store.CompareCursors(entry.Cursor, stamp.endCursor) <= 0 {
+		Visit: func(entry inboxlog.Entry) bool {
+			if inboxlog.CompareCursors(entry.Cursor, stamp.endCursor) <= 0 {
 				return false
 			}
 			isLogged = entry.Gap == nil && entry.Message.HasPredecessor() && conversation.HasSubmittedPayload(entry.Message.Payload(), payload)

@@ -7,7 +7,7 @@ import (
 	"runtime"
 
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 const (
@@ -39,7 +39,7 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	var encoder entryEncoder
 	var results searchResults
 	buffer, scannedSize := []byte(`{"messages":[`), 0
-	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), store.Search{
+	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), inboxlog.Search{
 		Until:         query.Get("until"),
 		ReorderUntil:  query.Get("reorder_until"),
 		MaxEntryCount: maxSearchedCount,
@@ -51,7 +51,7 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 			}
 			return scannedSize >= maxScannedSize || filter.matchesMessage(tag, payload)
 		},
-		Visit: func(entry store.Entry) bool {
+		Visit: func(entry inboxlog.Entry) bool {
 			if filter.matchesEntry(entry) {
 				results.addEntry(entry)
 			}

@@ -6,15 +6,15 @@ import (
 	"treecast/client"
 	"treecast/internal/core/counter"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // The log has one entry for each skipped message. Clients get one for many.
 
-func isSkip(entry store.Entry) bool { return entry.SkippedIDs != nil }
+func isSkip(entry inboxlog.Entry) bool { return entry.SkippedIDs != nil }
 
 // mergeSkips replaces each run of skips with one entry that has the run's last cursor. It does not modify entries.
-func mergeSkips(entries []store.Entry) (merged []store.Entry) {
+func mergeSkips(entries []inboxlog.Entry) (merged []inboxlog.Entry) {
 	if !slices.ContainsFunc(entries, isSkip) {
 		return entries
 	}
@@ -36,14 +36,14 @@ const (
 
 // searchResults keeps the skips in few entries that count as one, so that they displace no matches.
 type searchResults struct {
-	entries []store.Entry
+	entries []inboxlog.Entry
 	// count is what the request's limit applies to.
 	count, skipCount int
 	// skipIndex is that of the entry with the last skip.
 	skipIndex int
 }
 
-func (results *searchResults) addEntry(entry store.Entry) {
+func (results *searchResults) addEntry(entry inboxlog.Entry) {
 	if !isSkip(entry) || results.skipCount == 0 {
 		results.count++
 	}

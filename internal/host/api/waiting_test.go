@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"treecast/client"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 type unreadableLog struct{ Storage }
 
-func (unreadableLog) ReadEntries(string, int) ([]store.Entry, string, error) {
+func (unreadableLog) ReadEntries(string, int) ([]inboxlog.Entry, string, error) {
 	return nil, "", errors.New("the cause\ndata: x")
 }
 

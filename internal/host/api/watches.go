@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"treecast/client"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
 	"treecast/internal/host/store"
 )
@@ -51,7 +52,7 @@ func (handler *handler) serveWatchCursor(writer http.ResponseWriter, request *ht
 	}
 	return handler.serveWatchChange(writer, func(watches []*parsedWatch) error {
 		watch, err := findWatch(watches, strings.TrimPrefix(request.URL.Path, watchPathPrefix))
-		if err != nil || checkCursor(handler.log, watch.SeenCursor) == nil && store.CompareCursors(seenCursor, watch.SeenCursor) <= 0 {
+		if err != nil || checkCursor(handler.log, watch.SeenCursor) == nil && inboxlog.CompareCursors(seenCursor, watch.SeenCursor) <= 0 {
 			return err
 		}
 		return handler.log.PutWatch(store.Watch{Name: watch.Name, Query: watch.Query, SeenCursor: seenCursor})

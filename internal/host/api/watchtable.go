@@ -11,6 +11,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/recent"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
 	"treecast/internal/host/store"
 )
@@ -45,7 +46,7 @@ type matchCount struct {
 }
 
 func (total matchCount) add(other matchCount) matchCount {
-	if total.count == 0 || other.count > 0 && store.CompareCursors(other.firstCursor, total.firstCursor) < 0 {
+	if total.count == 0 || other.count > 0 && inboxlog.CompareCursors(other.firstCursor, total.firstCursor) < 0 {
 		total.firstCursor = other.firstCursor
 	}
 	return matchCount{total.count + other.count, total.firstCursor}
@@ -55,8 +56,8 @@ func (total matchCount) add(other matchCount) matchCount {
 const maxEarlyAuthorCount = 1024
 
 // countMessage takes an entry that follows countedCursor, with its document.
-func (watch *parsedWatch) countMessage(entry store.Entry, document *query.Document) {
-	annotation, match := cmp.Or(entry.Annotation, &store.Annotation{}), matchCount{1, entry.Cursor}
+func (watch *parsedWatch) countMessage(entry inboxlog.Entry, document *query.Document) {
+	annotation, match := cmp.Or(entry.Annotation, &inboxlog.Annotation{}), matchCount{1, entry.Cursor}
 	early, _ := watch.earlyCounts.Get(annotation.AuthorKey)
 	switch {
 	case watch.query.MatchesDocument(document):
@@ -174,10 +175,10 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 	}
 	for _, watch := range watches {
 		if err == nil && watch.matches.count > 0 && !watch.hasGap { // Retention may have removed matches since they were counted.
-			var entries []store.Entry
+			var entries []inboxlog.Entry
 			entries, _, err = table.storage.ReadEntries(watch.SeenCursor, 1)
-			watch.hasGap = len(entries) > 0 && entries[0].Gap != nil && entries[0].Gap.Reason == store.GapRetention &&
-				store.CompareCursors(entries[0].Cursor, watch.matches.firstCursor) >= 0
+			watch.hasGap = len(entries) > 0 && entries[0].Gap != nil && entries[0].Gap.Reason == inboxlog.GapRetention &&
+				inboxlog.CompareCursors(entries[0].Cursor, watch.matches.firstCursor) >= 0
 		}
 		list.Watches = append(list.Watches, client.Watch{
 			Name: watch.Name, Query: watch.Query, SeenCursor: watch.SeenCursor, NewCount: watch.matches.count, HasGap: watch.hasGap,
@@ -188,19 +189,19 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 
 // countBatch counts the entries that follow the earliest countedCursor.
 func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err error) {
-	earliest := slices.MinFunc(watches, func(a, b *parsedWatch) int { return store.CompareCursors(a.countedCursor, b.countedCursor) })
+	earliest := slices.MinFunc(watches, func(a, b *parsedWatch) int { return inboxlog.CompareCursors(a.countedCursor, b.countedCursor) })
 	batch, err := readBatch(table.storage, earliest.countedCursor)
 	if err != nil {
 		return false, err
 	}
 	entries, nextCursor, documents := batch.entries, batch.nextCursor, batch.getDocuments()
 	for _, watch := range watches {
-		if store.CompareCursors(watch.countedCursor, nextCursor) >= 0 {
+		if inboxlog.CompareCursors(watch.countedCursor, nextCursor) >= 0 {
 			continue
 		}
 		isNew := false
 		for index, entry := range entries {
-			switch isNew = isNew || store.CompareCursors(entry.Cursor, watch.countedCursor) > 0; {
+			switch isNew = isNew || inboxlog.CompareCursors(entry.Cursor, watch.countedCursor) > 0; {
 			case !isNew:
 			case entry.Gap != nil: // Any member can cause a gap in a channel of its own.
 				watch.hasGap = watch.hasGap || !entry.Gap.Missed.HasTag()

@@ -7,7 +7,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // Invariant: a tip's status is that of the highest amendment that the desk has ever had, in whatever order they came. So the
@@ -21,15 +21,15 @@ const (
 	maxChunkCount = 64
 	// archiveBatchCount entries of the log are in memory at once.
 	archiveBatchCount = 256
-	// archivePosition plus a store.ChunkNumber is the position of an archived amendment in the index. It never expires.
+	// archivePosition plus a inboxlog.ChunkNumber is the position of an archived amendment in the index. It never expires.
 	archivePosition inbox.Position = 1 << 62
 )
 
-func getChunkPosition(number store.ChunkNumber) inbox.Position {
+func getChunkPosition(number inboxlog.ChunkNumber) inbox.Position {
 	return archivePosition + inbox.Position(number)
 }
 
-// archiveEntries is the store.Archiver.
+// archiveEntries is the inboxlog.Archiver.
 func (log *Log) archiveEntries(ctx context.Context, first, end inbox.Position) (replyPositions []inbox.Position, err error) {
 	log.retainMutex.Lock()
 	defer log.retainMutex.Unlock()
@@ -42,8 +42,8 @@ func (log *Log) archiveEntries(ctx context.Context, first, end inbox.Position) (
 		return nil, err
 	}
 	count, _ := slices.BinarySearch(positions, end)
-	var amendments []store.Entry
-	var budgets store.ArchivedBudgets
+	var amendments []inboxlog.Entry
+	var budgets inboxlog.ArchivedBudgets
 	for index, position := range positions[:count] {
 		entry, err := log.ReadEntryAt(position)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -70,11 +70,11 @@ func (log *Log) archiveEntries(ctx context.Context, first, end inbox.Position) (
 }
 
 // archiveAmendments takes valid amendments. The caller holds retainMutex.
-func (log *Log) archiveAmendments(ctx context.Context, entries []store.Entry) error {
+func (log *Log) archiveAmendments(ctx context.Context, entries []inboxlog.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	var added []store.Entry
+	var added []inboxlog.Entry
 	if err := log.readIndex(ctx, func() error {
 		added = nil
 		for _, entry := range entries {
@@ -95,7 +95,7 @@ func (log *Log) archiveAmendments(ctx context.Context, entries []store.Entry) er
 	return log.evictChunks(ctx, 2*(getMessagesSize(added)/chunkSize+1))
 }
 
-func getMessagesSize(entries []store.Entry) (size int) {
+func getMessagesSize(entries []inboxlog.Entry) (size int) {
 	for _, entry := range entries {
 		size += len(entry.Message.Bytes())
 	}
@@ -103,7 +103,7 @@ func getMessagesSize(entries []store.Entry) (size int) {
 }
 
 // appendToChunks fills the last chunk and further ones, and indexes them.
-func (log *Log) appendToChunks(ctx context.Context, entries []store.Entry) error {
+func (log *Log) appendToChunks(ctx context.Context, entries []inboxlog.Entry) error {
 	numbers, err := log.ListChunks()
 	if err != nil || len(entries) == 0 {
 		return err
@@ -117,7 +117,7 @@ func (log *Log) appendToChunks(ctx context.Context, entries []store.Entry) error
 		keptCount := len(chunk)
 		for ; len(entries) > 0 && size < chunkSize; entries = entries[1:] {
 			// Without its cursor, the copy does not show whether it comes from the log or from a pin.
-			chunk, size = append(chunk, store.Entry{Message: entries[0].Message, AppendTime: entries[0].AppendTime}), size+len(entries[0].Message.Bytes())
+			chunk, size = append(chunk, inboxlog.Entry{Message: entries[0].Message, AppendTime: entries[0].AppendTime}), size+len(entries[0].Message.Bytes())
 		}
 		if len(chunk) == keptCount {
 			continue
@@ -145,7 +145,7 @@ func (log *Log) evictChunks(ctx context.Context, limit int) error {
 		if err != nil {
 			continue // Readers report it.
 		}
-		var moved []store.Entry
+		var moved []inboxlog.Entry
 		if err := log.readIndex(ctx, func() error {
 			moved = nil
 			for _, entry := range entries {
@@ -173,7 +173,7 @@ func (log *Log) evictChunks(ctx context.Context, limit int) error {
 }
 
 // indexChunk adds entries of a chunk to the index. The caller holds scanLock.
-func (log *Log) indexChunk(number store.ChunkNumber, entries []store.Entry) {
+func (log *Log) indexChunk(number inboxlog.ChunkNumber, entries []inboxlog.Entry) {
 	for _, entry := range entries {
 		if f := splitFrame(entry.Message.Payload()); f != nil {
 			log.storeAmendment(f, entry.Message, getChunkPosition(number))
@@ -190,7 +190,7 @@ func (log *Log) scanChunks() {
 		}
 	}
 	index.hasListedChunks, index.archiveErr = true, nil
-	index.unscannedChunks = slices.DeleteFunc(index.unscannedChunks, func(number store.ChunkNumber) bool {
+	index.unscannedChunks = slices.DeleteFunc(index.unscannedChunks, func(number inboxlog.ChunkNumber) bool {
 		entries, err := log.ReadChunk(number, nil)
 		log.indexChunk(number, entries)
 		index.archiveErr = cmp.Or(index.archiveErr, err)
@@ -200,11 +200,11 @@ func (log *Log) scanChunks() {
 
 // readAmendment returns the amendment that the index has for author with the rank indexed, or nil if that is removed or unreadable.
 func (log *Log) readAmendment(author authorKey, indexed rank) (found *framedEntry, err error) {
-	var entries []store.Entry
+	var entries []inboxlog.Entry
 	if indexed.position >= archivePosition {
-		entries, err = log.ReadChunk(store.ChunkNumber(indexed.position-archivePosition), author[:])
+		entries, err = log.ReadChunk(inboxlog.ChunkNumber(indexed.position-archivePosition), author[:])
 	} else if indexed != (rank{}) {
-		entries = make([]store.Entry, 1)
+		entries = make([]inboxlog.Entry, 1)
 		entries[0], err = log.ReadEntryAt(indexed.position)
 	}
 	for _, entry := range entries {

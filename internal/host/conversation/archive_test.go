@@ -15,7 +15,7 @@ import (
 	"treecast/client"
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 func (f *fixture) signFrame(secret Secret, kind frameKind, revision uint32, size int) *message.Message {
@@ -267,7 +267,7 @@ func TestRetractionThatWasUnreadableAtAStartCountsOnceItIsReadable(t *testing.T)
 func TestAmendmentsFileOfAnEarlierReleaseIsKept(t *testing.T) {
 	f, other, secret := newFixture(t), newFixture(t), drawSecret()
 	tip, retraction := f.signFrame(secret, frameTip, 0, 9), f.signFrame(secret, frameRetraction, 1, 9)
-	checkNoError(t, other.Store.AddPin(store.Entry{Message: retraction})) // That file has the format of the pins.
+	checkNoError(t, other.Store.AddPin(inboxlog.Entry{Message: retraction})) // That file has the format of the pins.
 	checkNoError(t, os.Rename(filepath.Join(other.directory, "pins"), filepath.Join(f.directory, "amendments")))
 	f.reopenLog()
 	f.appendMessages(tip)

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"treecast/internal/core/outbox"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // A tip, its channel and their answers and amendments share one leak budget, of which the channel has a fixed part. The nth answer or amendment
@@ -73,17 +73,17 @@ func (secret Secret) applyMask(input, messageKey []byte, sequence uint32) (outpu
 	return output
 }
 
-func newMaskedAccount(tip *frame, messageKey []byte, sequence uint32) store.MaskedAccount {
-	return store.MaskedAccount{Author: tip.author, MessageKey: [keySize]byte(messageKey), Sequence: sequence, Masked: tip.tip.MaskedAccount}
+func newMaskedAccount(tip *frame, messageKey []byte, sequence uint32) inboxlog.MaskedAccount {
+	return inboxlog.MaskedAccount{Author: tip.author, MessageKey: [keySize]byte(messageKey), Sequence: sequence, Masked: tip.tip.MaskedAccount}
 }
 
 // archivedBudgets is immutable.
 type archivedBudgets struct {
-	store.ArchivedBudgets
+	inboxlog.ArchivedBudgets
 	hasMarker map[marker]bool
 }
 
-func newArchivedBudgets(stored store.ArchivedBudgets) *archivedBudgets {
+func newArchivedBudgets(stored inboxlog.ArchivedBudgets) *archivedBudgets {
 	budgets := &archivedBudgets{stored, make(map[marker]bool, len(stored.Markers))}
 	for _, archived := range stored.Markers {
 		budgets.hasMarker[archived] = true
@@ -92,13 +92,13 @@ func newArchivedBudgets(stored store.ArchivedBudgets) *archivedBudgets {
 }
 
 // archiveBudgets lets the tips of one channel count each other's answers and amendments beyond retention. The caller holds retainMutex.
-func (log *Log) archiveBudgets(added store.ArchivedBudgets) {
+func (log *Log) archiveBudgets(added inboxlog.ArchivedBudgets) {
 	if len(added.Markers)+len(added.Accounts) == 0 {
 		return
 	}
 	previous := log.archivedBudgets.Load()
 	markers, accounts := slices.Concat(previous.Markers, added.Markers), slices.Concat(previous.Accounts, added.Accounts)
-	budgets := newArchivedBudgets(store.ArchivedBudgets{
+	budgets := newArchivedBudgets(inboxlog.ArchivedBudgets{
 		Markers: markers[max(len(markers)-maxArchivedMarkerCount, 0):], Accounts: accounts[max(len(accounts)-maxArchivedAccountCount, 0):],
 	})
 	log.WriteArchivedBudgets(budgets.ArchivedBudgets)
@@ -120,7 +120,7 @@ type budget struct {
 // readBudget looks for the tip in the order in which it moves: from the outbox to the log, and then to the archive.
 func (log *Log) readBudget(ctx context.Context, secret Secret) (found budget, err error) {
 	found.fallbackKey = deriveBudgetKey(secret)
-	var masked store.MaskedAccount
+	var masked inboxlog.MaskedAccount
 	author := secret.deriveAuthor()
 	log.mutex.Lock()
 	if reserved := log.index.reservations[reservationKey{kind: frameTip, author: author}]; reserved != nil {
@@ -136,7 +136,7 @@ func (log *Log) readBudget(ctx context.Context, secret Secret) (found budget, er
 	}
 	if masked.Sequence == 0 {
 		accounts := log.archivedBudgets.Load().Accounts
-		index := slices.IndexFunc(accounts, func(archived store.MaskedAccount) bool { return archived.Author == author })
+		index := slices.IndexFunc(accounts, func(archived inboxlog.MaskedAccount) bool { return archived.Author == author })
 		if index < 0 {
 			return found, err
 		}

@@ -18,6 +18,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/rostertest"
 )
@@ -53,7 +54,7 @@ func (f *fixture) reopenLog() {
 	if f.Log != nil {
 		checkNoError(f.t, f.Close())
 	}
-	stored, err := store.Open(f.directory, store.Options{CommitInterval: time.Millisecond, RetentionAge: time.Hour, RetentionSize: f.retentionSize})
+	stored, err := store.Open(f.directory, inboxlog.Options{CommitInterval: time.Millisecond, RetentionAge: time.Hour, RetentionSize: f.retentionSize})
 	checkNoError(f.t, err)
 	f.Log = NewLog(stored, Desk{
 		GetRoster: func() *roster.Roster { return f.network.Roster }, Identity: f.network.Keys[1].Identity, CertificateFile: filepath.Join(f.directory, "name"),
@@ -135,7 +136,7 @@ func (f *fixture) checkAmendment(tip, expected *message.Message, expectedStatus 
 	if !exists {
 		pins, err := f.ListPins()
 		checkNoError(f.t, err)
-		entry = pins[store.FindMessageIndex(pins, tip.ID())]
+		entry = pins[inboxlog.FindMessageIndex(pins, tip.ID())]
 	}
 	if actual := entry.Annotation; actual.Status != expectedStatus || expected != nil && actual.Amendment.ID != expected.ID().String() {
 		f.t.Errorf("the annotation is %+v; expected the status %q", actual.Annotation, expectedStatus)

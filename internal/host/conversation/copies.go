@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // copies are the pins and their amendments, which outlast even the loss of the log. The maps are immutable.
@@ -67,7 +67,7 @@ func (log *Log) retainAmendments(ctx context.Context) error {
 	if err := cmp.Or(kept.pinErr, kept.amendmentErr); err != nil {
 		return err
 	}
-	var entries, released []store.Entry
+	var entries, released []inboxlog.Entry
 	isChanged := kept.isMigrationDue
 	for author := range kept.tips {
 		amendment, _, err := log.findAmendment(author)
@@ -93,7 +93,7 @@ func (log *Log) retainAmendments(ctx context.Context) error {
 		return nil
 	}
 	// A copy of what the log still has would show in the archive that its tip was pinned.
-	released = slices.DeleteFunc(released, func(entry store.Entry) bool {
+	released = slices.DeleteFunc(released, func(entry inboxlog.Entry) bool {
 		_, isLogged, _ := log.Store.FindEntry(entry.Message.ID()) // After an error the archive gets the copy.
 		return isLogged
 	})

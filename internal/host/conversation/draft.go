@@ -11,7 +11,7 @@ import (
 	"treecast/client"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // DefaultRetractionText keeps every payload non-empty, and explains a retraction to a client that ignores its kind.
@@ -133,9 +133,9 @@ func (draft *Draft) addressQuestion(ctx context.Context) error {
 	log, p := draft.log, draft.plaintext
 	tip, exists, err := log.Store.FindEntry(draft.To)
 	if !exists && err == nil {
-		var pins []store.Entry
+		var pins []inboxlog.Entry
 		pins, err = log.Store.ListPins()
-		if index := store.FindMessageIndex(pins, draft.To); index >= 0 {
+		if index := inboxlog.FindMessageIndex(pins, draft.To); index >= 0 {
 			tip, exists = pins[index], true
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // appendFlood appends count retractions without a tip. Every second one has an invalid signature.
@@ -42,10 +42,10 @@ func TestFloodIsVerifiedNeitherAtAStartNorByASearch(t *testing.T) {
 	f.restartCleanly()
 	f.checkAmendment(tip, retraction, client.StatusRetracted)
 	visitCount := 0
-	_, _, err := f.SearchEntries(t.Context(), store.Search{
+	_, _, err := f.SearchEntries(t.Context(), inboxlog.Search{
 		MaxEntryCount: frameCacheCapacity,
 		MayMatch:      func(tag message.Tag, _ []byte) bool { return tag == tip.Tag() },
-		Visit:         func(store.Entry) bool { visitCount++; return true },
+		Visit:         func(inboxlog.Entry) bool { visitCount++; return true },
 	})
 	if err != nil || visitCount != 2 {
 		t.Errorf("the search visited %d entries with error %v; expected the tip and its retraction", visitCount, err)

@@ -13,6 +13,7 @@ import (
 	"treecast/internal/core/recent"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
 )
@@ -68,7 +69,7 @@ type index struct {
 	gapEnd          inbox.Position
 	gapTime         clock.Network
 	hasListedChunks bool
-	unscannedChunks []store.ChunkNumber
+	unscannedChunks []inboxlog.ChunkNumber
 	archiveErr      error
 
 	// The core must not wait for the table's file, so it reads only the following fields, under Log.mutex.
@@ -255,15 +256,15 @@ func (log *Log) scanFrames(ctx context.Context) error {
 }
 
 // indexEntry takes any entry of the log. The caller holds scanLock.
-func (log *Log) indexEntry(position inbox.Position, entry store.Entry) {
+func (log *Log) indexEntry(position inbox.Position, entry inboxlog.Entry) {
 	switch index := &log.index; {
 	case entry.Message != nil:
 		if f := log.getIndexedFrame(entry.Message, position); f != nil {
 			log.indexFrame(f, entry.Message, position)
 		}
-	case entry.Gap.Reason == store.GapUnreadable:
+	case entry.Gap.Reason == inboxlog.GapUnreadable:
 		index.unreadable.addPosition(position)
-	case entry.Gap.Reason == store.GapMissed && !entry.Gap.Missed.HasTag():
+	case entry.Gap.Reason == inboxlog.GapMissed && !entry.Gap.Missed.HasTag():
 		missedUntil := entry.Gap.Missed.Until
 		if entry.Gap.Missed.IsSkip() {
 			missedUntil = entry.AppendTime
@@ -284,7 +285,7 @@ func (log *Log) retryUnreadable(ctx context.Context, first, end inbox.Position) 
 			return 0
 		}
 		// A failing disk can take long, so the read is outside scanLock.
-		if entry, err := log.ReadEntryAt(position); err == nil && (entry.Gap == nil || entry.Gap.Reason != store.GapUnreadable) {
+		if entry, err := log.ReadEntryAt(position); err == nil && (entry.Gap == nil || entry.Gap.Reason != inboxlog.GapUnreadable) {
 			_ = log.readIndex(ctx, func() error {
 				log.index.unreadable.removePosition(position)
 				log.indexEntry(position, entry)

@@ -13,13 +13,14 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/recent"
 	"treecast/internal/format/message"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 )
 
 // frameCacheCapacity lets the index and all streams verify a new frame once.
 const frameCacheCapacity = 256
 
-// Log is a store as its readers see it: without questions and answers, and with a store.Annotation on every other frame.
+// Log is a store as its readers see it: without questions and answers, and with a inboxlog.Annotation on every other frame.
 type Log struct {
 	*store.Store
 	desk Desk
@@ -70,7 +71,7 @@ func (log *Log) getFrame(carrier *message.Message) *frame {
 }
 
 type framedEntry struct {
-	store.Entry
+	inboxlog.Entry
 	*frame
 }
 
@@ -149,7 +150,7 @@ func (log *Log) FindStatus(author [keySize]byte) (annotation client.Annotation, 
 }
 
 // annotateEntry sets entry.Annotation if the entry is a frame.
-func (log *Log) annotateEntry(ctx context.Context, entry *store.Entry) (isVisible bool, err error) {
+func (log *Log) annotateEntry(ctx context.Context, entry *inboxlog.Entry) (isVisible bool, err error) {
 	f := log.getFrame(entry.Message)
 	if f == nil || f.kind == frameSealed {
 		return f == nil, nil
@@ -157,7 +158,7 @@ func (log *Log) annotateEntry(ctx context.Context, entry *store.Entry) (isVisibl
 	if err := log.updateIndex(ctx); err != nil {
 		return false, err
 	}
-	annotation := &store.Annotation{Text: f.content}
+	annotation := &inboxlog.Annotation{Text: f.content}
 	annotation.AuthorKey, annotation.AcceptsReplies = hex.EncodeToString(f.author[:]), f.kind == frameTip
 	entry.Annotation = annotation
 	status, amendment, err := log.findStatus(f.author)
@@ -178,7 +179,7 @@ func (log *Log) annotateEntry(ctx context.Context, entry *store.Entry) (isVisibl
 }
 
 // annotateEntries returns the visible entries, in the memory of entries.
-func (log *Log) annotateEntries(entries []store.Entry) ([]store.Entry, error) {
+func (log *Log) annotateEntries(entries []inboxlog.Entry) ([]inboxlog.Entry, error) {
 	visible := entries[:0]
 	for _, entry := range entries {
 		if isVisible, err := log.annotateEntry(context.Background(), &entry); err != nil {
@@ -191,8 +192,8 @@ func (log *Log) annotateEntries(entries []store.Entry) ([]store.Entry, error) {
 }
 
 // ReadEntries implements api.LogReader.
-func (log *Log) ReadEntries(after string, limit int) ([]store.Entry, string, error) {
-	return store.ReadSelectedEntries(log.Store.ReadEntries, after, limit, log.annotateEntries)
+func (log *Log) ReadEntries(after string, limit int) ([]inboxlog.Entry, string, error) {
+	return inboxlog.ReadSelectedEntries(log.Store.ReadEntries, after, limit, log.annotateEntries)
 }
 
 // mayTipMatch applies mayMatch to the stored tip of author, without a signature check. It is true after an error, which annotateEntry reports.
@@ -212,7 +213,7 @@ func (log *Log) mayTipMatch(ctx context.Context, author authorKey, mayMatch func
 	return f != nil && mayMatch(tip.Message.Tag(), f.content)
 }
 
-// listSearchedTexts is the store.TextLister for SearchEntries. A frame with an invalid signature is an ordinary tip.
+// listSearchedTexts is the searchindex.TextLister for SearchEntries. A frame with an invalid signature is an ordinary tip.
 func listSearchedTexts(payload []byte) [][]byte {
 	switch f := splitFrame(payload); {
 	case f == nil || f.kind == frameSealed:
@@ -224,7 +225,7 @@ func listSearchedTexts(payload []byte) [][]byte {
 }
 
 // SearchEntries implements api.LogReader. An amendment also reaches search.Visit if its tip may match.
-func (log *Log) SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error) {
+func (log *Log) SearchEntries(ctx context.Context, search inboxlog.Search) (nextCursor string, remainingCount uint64, err error) {
 	var annotationErr error
 	mayMatch, visit := search.MayMatch, search.Visit
 	search.MayMatch = func(tag message.Tag, payload []byte) bool {
@@ -234,7 +235,7 @@ func (log *Log) SearchEntries(ctx context.Context, search store.Search) (nextCur
 		f := splitFrame(payload)
 		return f != nil && f.kind != frameSealed && (mayMatch(tag, f.content) || f.kind != frameTip && log.mayTipMatch(ctx, f.author, mayMatch))
 	}
-	search.Visit = func(entry store.Entry) bool {
+	search.Visit = func(entry inboxlog.Entry) bool {
 		var isVisible bool
 		isVisible, annotationErr = log.annotateEntry(ctx, &entry)
 		return annotationErr == nil && (!isVisible || visit(entry))
@@ -244,7 +245,7 @@ func (log *Log) SearchEntries(ctx context.Context, search store.Search) (nextCur
 }
 
 // FindEntry implements api.LogReader.
-func (log *Log) FindEntry(id message.ID) (entry store.Entry, exists bool, err error) {
+func (log *Log) FindEntry(id message.ID) (entry inboxlog.Entry, exists bool, err error) {
 	if entry, exists, err = log.Store.FindEntry(id); exists {
 		exists, err = log.annotateEntry(context.Background(), &entry)
 	}
@@ -252,7 +253,7 @@ func (log *Log) FindEntry(id message.ID) (entry store.Entry, exists bool, err er
 }
 
 // ListPins implements api.PinStorage.
-func (log *Log) ListPins() ([]store.Entry, error) {
+func (log *Log) ListPins() ([]inboxlog.Entry, error) {
 	pins, err := log.Store.ListPins()
 	if err := cmp.Or(err, log.getCopies().amendmentErr); err != nil {
 		return nil, err
@@ -261,7 +262,7 @@ func (log *Log) ListPins() ([]store.Entry, error) {
 }
 
 // AddPin implements api.PinStorage.
-func (log *Log) AddPin(entry store.Entry) error {
+func (log *Log) AddPin(entry inboxlog.Entry) error {
 	if err := log.Store.AddPin(entry); err != nil || entry.Annotation == nil {
 		return err
 	}

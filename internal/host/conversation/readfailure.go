@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 )
 
@@ -34,13 +35,13 @@ func (log *Log) ReadErr() error {
 }
 
 // ListChunks is that of the store.
-func (log *Log) ListChunks() ([]store.ChunkNumber, error) {
+func (log *Log) ListChunks() ([]inboxlog.ChunkNumber, error) {
 	numbers, err := log.Store.ListChunks()
 	return numbers, log.recordFileFailure(err)
 }
 
 // ReadChunk is that of the store.
-func (log *Log) ReadChunk(number store.ChunkNumber, substring []byte) ([]store.Entry, error) {
+func (log *Log) ReadChunk(number inboxlog.ChunkNumber, substring []byte) ([]inboxlog.Entry, error) {
 	entries, err := log.Store.ReadChunk(number, substring)
 	return entries, log.recordFileFailure(err)
 }

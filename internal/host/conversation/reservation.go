@@ -6,7 +6,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // Invariant: each frame that this node may send or may have sent is in the log or has a reservation. Log.mutex guards them.
@@ -23,7 +23,7 @@ type reservation struct {
 	id    message.ID
 	state outbox.State
 	// account is set for a tip.
-	account store.MaskedAccount
+	account inboxlog.MaskedAccount
 	// position is the end of the log at the last change of state.
 	position inbox.Position
 }

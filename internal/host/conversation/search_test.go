@@ -10,8 +10,8 @@ import (
 
 	"treecast/client"
 	"treecast/internal/format/message"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
-	"treecast/internal/host/store"
 )
 
 func TestIndexedSearchFindsATipWithItsRetraction(t *testing.T) {
@@ -33,10 +33,10 @@ func TestIndexedSearchFindsATipWithItsRetraction(t *testing.T) {
 	for testedCount := len(others); testedCount > len(others)/2; {
 		var ids []message.ID
 		testedCount = 0
-		_, _, err := f.SearchEntries(ctx, store.Search{
+		_, _, err := f.SearchEntries(ctx, inboxlog.Search{
 			MaxEntryCount: uint64(2 * len(others)), Plan: query.NewPlan(parsed, nil),
 			MayMatch: func(_ message.Tag, payload []byte) bool { testedCount++; return parsed.MatchesPayload(payload) },
-			Visit:    func(entry store.Entry) bool { ids = append(ids, entry.Message.ID()); return true },
+			Visit:    func(entry inboxlog.Entry) bool { ids = append(ids, entry.Message.ID()); return true },
 		})
 		if err != nil || !slices.Equal(ids, []message.ID{retraction.ID(), tip.ID()}) {
 			t.Fatalf("the search visited %v with error %v; expected the retraction and its tip", ids, err)

@@ -9,15 +9,15 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // getHiddenPayloads describes what canaryFilter hides, or returns nil if settings show canaries.
-func getHiddenPayloads(settings config.Node) *store.HiddenPayloads {
+func getHiddenPayloads(settings config.Node) *inboxlog.HiddenPayloads {
 	if settings.ShowsCanaries {
 		return nil
 	}
-	return &store.HiddenPayloads{
+	return &inboxlog.HiddenPayloads{
 		Prefix:   []byte(canary.Prefix),
 		MaxSize:  canary.PayloadSize,
 		IsHidden: func(payload []byte) bool { return canary.IsCanary(settings.OperatorKey, payload) },
@@ -30,26 +30,26 @@ type canaryFilter struct {
 	operator keys.OperatorPublic
 }
 
-func (filter canaryFilter) isCanary(entry store.Entry) bool {
+func (filter canaryFilter) isCanary(entry inboxlog.Entry) bool {
 	return entry.Message != nil && canary.IsCanary(filter.operator, entry.Message.Payload())
 }
 
 // ReadEntries implements api.LogReader.
-func (filter canaryFilter) ReadEntries(after string, limit int) (entries []store.Entry, nextCursor string, err error) {
-	return store.ReadSelectedEntries(filter.Storage.ReadEntries, after, limit, func(batch []store.Entry) ([]store.Entry, error) {
+func (filter canaryFilter) ReadEntries(after string, limit int) (entries []inboxlog.Entry, nextCursor string, err error) {
+	return inboxlog.ReadSelectedEntries(filter.Storage.ReadEntries, after, limit, func(batch []inboxlog.Entry) ([]inboxlog.Entry, error) {
 		return slices.DeleteFunc(batch, filter.isCanary), nil
 	})
 }
 
 // SearchEntries implements api.LogReader.
-func (filter canaryFilter) SearchEntries(ctx context.Context, search store.Search) (nextCursor string, remainingCount uint64, err error) {
+func (filter canaryFilter) SearchEntries(ctx context.Context, search inboxlog.Search) (nextCursor string, remainingCount uint64, err error) {
 	visit := search.Visit
-	search.Visit = func(entry store.Entry) bool { return filter.isCanary(entry) || visit(entry) }
+	search.Visit = func(entry inboxlog.Entry) bool { return filter.isCanary(entry) || visit(entry) }
 	return filter.Storage.SearchEntries(ctx, search)
 }
 
 // FindEntry implements api.LogReader.
-func (filter canaryFilter) FindEntry(id message.ID) (entry store.Entry, exists bool, err error) {
+func (filter canaryFilter) FindEntry(id message.ID) (entry inboxlog.Entry, exists bool, err error) {
 	entry, exists, err = filter.Storage.FindEntry(id)
 	return entry, exists && !filter.isCanary(entry), err
 }

@@ -9,19 +9,19 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/api"
-	"treecast/internal/host/store"
+	"treecast/internal/host/inboxlog"
 )
 
 // sliceLog has the number of entries read as its cursor.
 type sliceLog struct {
 	api.Storage
-	entries []store.Entry
+	entries []inboxlog.Entry
 }
 
-func (log sliceLog) ReadEntries(after string, limit int) ([]store.Entry, string, error) {
+func (log sliceLog) ReadEntries(after string, limit int) ([]inboxlog.Entry, string, error) {
 	start, _ := strconv.Atoi(after)
 	end := min(start+limit, len(log.entries))
-	return append([]store.Entry{}, log.entries[start:end]...), strconv.Itoa(end), nil
+	return append([]inboxlog.Entry{}, log.entries[start:end]...), strconv.Itoa(end), nil
 }
 
 func TestCanariesNeverShortenAPage(t *testing.T) {
@@ -36,12 +36,12 @@ func TestCanariesNeverShortenAPage(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		log.entries = append(log.entries, store.Entry{Message: signed})
+		log.entries = append(log.entries, inboxlog.Entry{Message: signed})
 	}
 	for limit := 1; limit <= 6; limit++ {
 		var read []byte
 		for cursor, isAtEnd := "", false; !isAtEnd; {
-			var page []store.Entry
+			var page []inboxlog.Entry
 			page, cursor, _ = canaryFilter{log, operator.Public()}.ReadEntries(cursor, limit)
 			for _, entry := range page {
 				read = append(read, entry.Message.Payload()...)

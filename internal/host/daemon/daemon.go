@@ -21,6 +21,7 @@ import (
 	"treecast/internal/host/conversation"
 	"treecast/internal/host/diagnosis"
 	"treecast/internal/host/diskio"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/rsatoken"
 	"treecast/internal/host/store"
 	"treecast/internal/host/transport"
@@ -97,11 +98,10 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	}
 	defer func() { _ = daemon.apiListener.Close() }()
 
-	daemon.store, err = store.Open(config.DataDir, store.Options{
+	daemon.store, err = store.Open(config.DataDir, inboxlog.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
-		OutboxNonceFile: mainKeyFile + ".nonce",
-		MaxMessageRate:  int(member.roster.Parameters.MaxBroadcastRate),
-		HiddenPayloads:  getHiddenPayloads(config),
+		MaxMessageRate: int(member.roster.Parameters.MaxBroadcastRate),
+		HiddenPayloads: getHiddenPayloads(config),
 	})
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	member.copyRosterFile(daemon.logger)
 	daemon.transport.SetRoster(member.roster)
 	daemon.rotator = &keyRotator{keyFile: config.KeyFile, self: member.self, secrets: member.secrets, logger: daemon.logger, sendOffer: options.SendOffer}
-	nodeConfig, err := member.newNodeConfig(daemon.store, daemon.rotator, config)
+	nodeConfig, err := member.newNodeConfig(daemon.store, mainKeyFile+".nonce", daemon.rotator, config)
 	if err != nil {
 		return err
 	}

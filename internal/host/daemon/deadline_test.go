@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/rosterfile"
 	"treecast/internal/host/store"
 )
 
@@ -37,11 +39,11 @@ func TestExpiryOfAStampIsStoredBeforeItIsReported(t *testing.T) {
 	requireNoError(t, err)
 	copyDirectory := t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(copyDirectory, "outbox"), content, 0o600))
-	members, err := store.MapRoster(settings.RosterFile, settings.OperatorKey)
+	members, err := rosterfile.ReadRoster(settings.RosterFile, settings.OperatorKey)
 	requireNoError(t, err)
-	copied, err := store.Open(copyDirectory, store.Options{Network: members.NetworkID()})
+	copied, err := store.Open(copyDirectory, inboxlog.Options{Network: members.NetworkID()})
 	requireNoError(t, err)
-	snapshot, err := copied.ReadOutbox()
+	snapshot, err := copied.ReadOutbox("")
 	requireNoError(t, errors.Join(err, copied.Close()))
 	if stored := snapshot.Runs[len(snapshot.Runs)-1]; stored.Uptime < run.Uptime {
 		t.Errorf("the stored uptime is %s; expected at least %s", stored.Uptime, run.Uptime)

@@ -13,6 +13,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
+	"treecast/internal/host/rosterfile"
 	"treecast/internal/host/store"
 )
 
@@ -26,7 +27,7 @@ type membership struct {
 	keys    keys.MemberPrivate
 
 	operator  keys.OperatorPublic
-	directory store.RosterDirectory
+	directory rosterfile.Directory
 	file      string
 	fileInfo  fs.FileInfo
 	// fileRoster is the content of file. It is nil if the file is invalid.
@@ -36,7 +37,7 @@ type membership struct {
 // loadMembership selects among the roster file and the rosters in the data directory.
 func loadMembership(settings config.Node, logger *slog.Logger) (*membership, error) {
 	member := &membership{
-		operator: settings.OperatorKey, directory: store.NewRosterDirectory(settings.DataDir, settings.OperatorKey), file: settings.RosterFile,
+		operator: settings.OperatorKey, directory: rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey), file: settings.RosterFile,
 	}
 	var err error
 	if member.secrets, err = config.ReadMemberSecrets(settings.KeyFile); err != nil {
@@ -45,7 +46,7 @@ func loadMembership(settings config.Node, logger *slog.Logger) (*membership, err
 	member.keys = member.secrets.GetPrivate()
 	member.fileInfo, _ = os.Stat(member.file) // MapRoster reports the error
 	rosters := member.directory.MapAll()
-	switch member.fileRoster, err = store.MapRoster(member.file, settings.OperatorKey); {
+	switch member.fileRoster, err = rosterfile.ReadRoster(member.file, settings.OperatorKey); {
 	case err != nil && len(rosters) == 0:
 		return nil, err
 	case err != nil:
@@ -108,8 +109,8 @@ func findSelf(members *roster.Roster, public keys.MemberPublic, keyFile string) 
 	return self, nil
 }
 
-func (member *membership) newNodeConfig(state *store.Store, rotator *keyRotator, settings config.Node) (node.Config, error) {
-	snapshot, err := state.ReadOutbox()
+func (member *membership) newNodeConfig(state *store.Store, noncePath string, rotator *keyRotator, settings config.Node) (node.Config, error) {
+	snapshot, err := state.ReadOutbox(noncePath)
 	if err != nil {
 		return node.Config{}, err
 	}

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/host/api"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 )
 
@@ -44,7 +45,7 @@ func (backendWithoutStatus) ListChannels(context.Context) ([]outbox.ChannelSumma
 
 func TestRevocationEndsASubmissionThatAwaitsTheStart(t *testing.T) {
 	const apiToken = "0123456789abcdef"
-	log, err := store.Open(t.TempDir(), store.Options{})
+	log, err := store.Open(t.TempDir(), inboxlog.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,7 +15,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 const (
@@ -32,7 +32,7 @@ type rosterUpdater struct {
 	logger    *slog.Logger
 	rotator   *keyRotator
 	operator  keys.OperatorPublic
-	directory store.RosterDirectory
+	directory rosterfile.Directory
 	file      string
 	// fileChanges is Options.RosterFileChanges.
 	fileChanges <-chan struct{}
@@ -126,7 +126,7 @@ func (updater *rosterUpdater) pollFile() {
 	if last := updater.examined; err != nil || last != nil && os.SameFile(last, info) && last.Size() == info.Size() && last.ModTime().Equal(info.ModTime()) {
 		return
 	}
-	next, err := store.MapRoster(updater.file, updater.operator)
+	next, err := rosterfile.ReadRoster(updater.file, updater.operator)
 	var pathError *fs.PathError
 	switch inForce, _ := updater.driver.getRosterAndTime(); {
 	case err == nil && next.Equal(inForce): // A desk copies that roster to the file.

@@ -19,7 +19,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 // startRefusingService returns the address of a join service that refuses every caller but accepted.
@@ -82,7 +82,7 @@ func TestNodeWithALostHostsLongerRosterTakesTheNetworks(t *testing.T) {
 	}
 	lost, err := signer.Sign(base.Header, append(members, roster.Member{Keys: keys.NewMemberPrivate([keys.Size]byte{99}).Public()}))
 	requireNoError(t, err)
-	requireNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(lost))
+	requireNoError(t, rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(lost))
 	newest := signVariant(t, signer, base, func(header *roster.Header) { header.Serial++ })
 	settings.JoinAddress = startFixedService(t, signer, enrollment.CheckInResponse{IsListed: true, Serial: newest.Serial, HasSpread: true}, newest)
 	status := node.Status{NeighborRosterSerial: newest.Serial, Warnings: []node.Warning{{Code: "roster_stale"}, {Code: "roster_refused"}}}
@@ -164,7 +164,7 @@ func TestNodeWithoutAJoinServiceTakesTheRosterOfItsPendingKey(t *testing.T) {
 	header.Revocations = roster.RevocationLog{IsPresent: true}.StartBranch(1).AddCancellation([]byte{0})
 	stored, err := signer.Sign(header, members)
 	requireNoError(t, err)
-	requireNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(stored))
+	requireNoError(t, rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(stored))
 	for index := range 2 * roster.MaxRevocationIDCount {
 		header.Revocations = header.Revocations.StartBranch(uint32(2 + index)).AddCancellation([]byte{1, byte(index)})
 	}

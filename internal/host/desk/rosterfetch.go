@@ -18,7 +18,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/diskio"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 	"treecast/internal/host/wait"
 )
 
@@ -139,11 +139,11 @@ func discardRefusedRosterFile(settings config.Node, logger *slog.Logger) error {
 	if settings.JoinAddress == "" {
 		return nil
 	}
-	present, err := store.MapRoster(settings.RosterFile, settings.OperatorKey)
+	present, err := rosterfile.ReadRoster(settings.RosterFile, settings.OperatorKey)
 	if err != nil {
 		return nil // The daemon reports it.
 	}
-	stored := findNewestRoster(store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll())
+	stored := findNewestRoster(rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).MapAll())
 	if err := checkConflict(stored, present); err != nil {
 		logger.Warn("removing roster_file, because it conflicts with the roster in data_dir", "error", err)
 		return os.Remove(settings.RosterFile)
@@ -188,7 +188,7 @@ var rosterFileMutex sync.Mutex
 func advanceRosterFile(settings config.Node, next *roster.Roster) error {
 	rosterFileMutex.Lock()
 	defer rosterFileMutex.Unlock()
-	if present, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err == nil && present.Serial >= next.Serial {
+	if present, err := rosterfile.ReadRoster(settings.RosterFile, settings.OperatorKey); err == nil && present.Serial >= next.Serial {
 		return nil
 	}
 	defer runtime.KeepAlive(next)

@@ -15,7 +15,7 @@ import (
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -75,9 +75,9 @@ func TestRefusedRosterIsNeitherFetchedNorUsedAtAStart(t *testing.T) {
 		settings, signer, held := newMemberSettings(t)
 		refused := signVariant(t, signer, held, edit)
 		settings.JoinAddress = startFixedService(t, signer, enrollment.CheckInResponse{IsListed: true, Serial: refused.Serial, HasSpread: true}, refused)
-		requireNoError(t, store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(held))
+		requireNoError(t, rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).WriteRoster(held))
 		_ = fetchRosterAsMember(t.Context(), settings, held.Serial)
-		if present, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err != nil || present.Equal(refused) {
+		if present, err := rosterfile.ReadRoster(settings.RosterFile, settings.OperatorKey); err != nil || present.Equal(refused) {
 			t.Errorf("%s: roster_file has the refused roster, or the error is %v", name, err)
 		}
 		requireNoError(t, os.WriteFile(settings.RosterFile, refused.Bytes(), 0o600))

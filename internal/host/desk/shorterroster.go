@@ -7,7 +7,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 	"treecast/internal/host/wait"
 )
 
@@ -30,7 +30,7 @@ func (shorter *shorterRosterError) isConfirmedBy(status node.Status) bool {
 
 // storeRoster makes the next start use the service's roster. The node must not be running.
 func (shorter *shorterRosterError) storeRoster(settings config.Node) error {
-	directory := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey)
+	directory := rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey)
 	if err := directory.WriteRoster(shorter.newest); err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func waitForShorterRosterFile(ctx context.Context, settings config.Node, getStat
 			continue
 		}
 		stored := findNewestRoster(mapStoredRosters(settings))
-		present, err := store.MapRoster(settings.RosterFile, settings.OperatorKey)
+		present, err := rosterfile.ReadRoster(settings.RosterFile, settings.OperatorKey)
 		if err == nil {
 			err = checkConflict(stored, present)
 		}

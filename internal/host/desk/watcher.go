@@ -18,7 +18,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/diskio"
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 	"treecast/internal/host/wait"
 )
 
@@ -183,8 +183,8 @@ func (watcher *keyWatcher) findStoredListing() (first *keyListing) {
 
 // mapStoredRosters returns the valid rosters of the data directory and that of roster_file unless it conflicts with them.
 func mapStoredRosters(settings config.Node) []*roster.Roster {
-	rosters := store.NewRosterDirectory(settings.DataDir, settings.OperatorKey).MapAll()
-	if fileRoster, err := store.MapRoster(settings.RosterFile, settings.OperatorKey); err == nil && checkConflict(findNewestRoster(rosters), fileRoster) == nil {
+	rosters := rosterfile.NewDirectory(settings.DataDir, settings.OperatorKey).MapAll()
+	if fileRoster, err := rosterfile.ReadRoster(settings.RosterFile, settings.OperatorKey); err == nil && checkConflict(findNewestRoster(rosters), fileRoster) == nil {
 		rosters = append(rosters, fileRoster)
 	}
 	return rosters

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 )
@@ -54,4 +55,18 @@ func RemoveFile(path string) error {
 		return err
 	}
 	return nil
+}
+
+// SyncExistingFiles makes the files with names durable, because a tool such as cp leaves a restored copy in the page
+// cache. It only logs a failure, since a full or partly damaged disk must not prevent a start.
+func SyncExistingFiles(files FileSystem, logger *slog.Logger, directory string, names []string) {
+	for _, name := range names {
+		opened, err := files.OpenFile(filepath.Join(directory, name), os.O_RDWR, 0) // Windows syncs only a file that is open for writing.
+		if err == nil {
+			err = errors.Join(opened.SyncData(), opened.Close())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("cannot sync an existing file", "file", name, "error", err)
+		}
+	}
 }

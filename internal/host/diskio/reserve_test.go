@@ -8,21 +8,23 @@ import (
 	"syscall"
 	"testing"
 
+	"treecast/internal/testutil/require"
+
 	"treecast/internal/host/diskio"
 	"treecast/internal/testutil/disktest"
 )
 
 func TestErasuresNeedNoFreedBlock(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "pins")
-	requireNoError(t, diskio.ReplaceWithReserve(diskio.OS{}, path, []byte("secret, pending"), true))
+	require.NoError(t, diskio.ReplaceWithReserve(diskio.OS{}, path, []byte("secret, pending"), true))
 	for _, content := range []string{"secret, final", "erased", "erased"} {
-		requireNoError(t, diskio.ReplaceWithReserve(disktest.FullFileSystem{}, path, []byte(content), false))
+		require.NoError(t, diskio.ReplaceWithReserve(disktest.FullFileSystem{}, path, []byte(content), false))
 	}
 	paths, err := filepath.Glob(path + "*")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, checked := range paths {
 		data, err := os.ReadFile(checked)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if content := string(bytes.Trim(data, "\x00")); checked == path && content != "erased" || checked != path && content != "" {
 			t.Errorf("%s holds %q", checked, content)
 		}
@@ -32,10 +34,10 @@ func TestErasuresNeedNoFreedBlock(t *testing.T) {
 func TestCrashDuringAnExchangeKeepsTheReserve(t *testing.T) {
 	for _, leftoverSuffix := range []string{".tmp", ".replaced"} {
 		path := filepath.Join(t.TempDir(), "pins")
-		requireNoError(t, os.WriteFile(path, []byte("secret"), diskio.FileMode))
-		requireNoError(t, os.WriteFile(path+leftoverSuffix, []byte("secret"), diskio.FileMode))
+		require.NoError(t, os.WriteFile(path, []byte("secret"), diskio.FileMode))
+		require.NoError(t, os.WriteFile(path+leftoverSuffix, []byte("secret"), diskio.FileMode))
 		if leftoverSuffix != ".replaced" {
-			requireNoError(t, os.Link(path, path+".replaced"))
+			require.NoError(t, os.Link(path, path+".replaced"))
 		}
 		for _, step := range []struct{ written, expected string }{{"too large for the reserve", "secret"}, {"erased", "erased"}} {
 			writeErr := diskio.ReplaceWithReserve(disktest.FullFileSystem{}, path, []byte(step.written), false)
@@ -72,15 +74,8 @@ func (opened failingSyncFile) SyncData() error {
 func TestOneFailedSyncOfAnExchangeKeepsTheReserve(t *testing.T) {
 	for failedIndex := range 2 {
 		path := filepath.Join(t.TempDir(), "pins")
-		requireNoError(t, diskio.ReplaceWithReserve(diskio.OS{}, path, []byte("secret, pending"), true))
+		require.NoError(t, diskio.ReplaceWithReserve(diskio.OS{}, path, []byte("secret, pending"), true))
 		_ = diskio.ReplaceWithReserve(failingSyncFileSystem{failedIndex: &failedIndex}, path, []byte("secret, final"), false)
-		requireNoError(t, diskio.ReplaceWithReserve(disktest.FullFileSystem{}, path, []byte("erased"), false))
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
+		require.NoError(t, diskio.ReplaceWithReserve(disktest.FullFileSystem{}, path, []byte("erased"), false))
 	}
 }

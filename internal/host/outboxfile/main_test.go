@@ -3,12 +3,13 @@ package outboxfile
 import (
 	"bytes"
 	"crypto/rand"
-	"errors"
 	"io/fs"
 	"reflect"
 	"slices"
 	"syscall"
 	"testing"
+
+	"treecast/internal/testutil/require"
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/keys"
@@ -21,31 +22,10 @@ const testPath, testNoncePath = "data/outbox", "/keys/node.key.nonce"
 
 var testNetwork = keys.NetworkID{1}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func requireError(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("the error is %v; expected %v", err, expected)
-	}
-}
-
-func requireEqual[Value comparable](t testing.TB, name string, actual, expected Value) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v; expected %v", name, actual, expected)
-	}
-}
-
 func openPath(t testing.TB, files diskio.FileSystem, path, noncePath string) (*File, outbox.Snapshot) {
 	t.Helper()
 	file, snapshot, err := Open(Options{files, testNetwork, path, noncePath})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(file.Close)
 	return file, snapshot
 }

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"treecast/internal/testutil/require"
+
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskio"
@@ -17,7 +19,7 @@ import (
 // The padding has room for a copy of at most 3 pending tips.
 func newUpgradedDisk(t *testing.T, pendingCount int) (*disktest.FileSystem, outbox.Snapshot) {
 	pending, err := message.Sign(testNetwork, message.ChannelKey{1}, message.Reference{}, 1, bytes.Repeat([]byte("pending "), 512))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	snapshot := outbox.Snapshot{
 		Channels: []outbox.Channel{{Name: "secret name"}, {Name: "kept"}},
 		Records: []outbox.Record{
@@ -27,11 +29,11 @@ func newUpgradedDisk(t *testing.T, pendingCount int) (*disktest.FileSystem, outb
 		Sealed: make([]outbox.SealedReceipt, 128),
 	}
 	secret, err := message.Sign(testNetwork, message.ChannelKey{2}, message.Reference{}, 1, bytes.Repeat([]byte("secret"), 256))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	snapshot.Records = append(snapshot.Records[:1], slices.Repeat(snapshot.Records[1:], pendingCount)...)
 	snapshot.Records = append(snapshot.Records, outbox.Record{Receipt: outbox.Receipt{ID: secret.ID(), State: outbox.StatePending}, Message: secret})
 	files := disktest.NewFileSystem()
-	requireNoError(t, diskio.ReplaceFile(files, testPath, encodeSnapshot(testNetwork, &snapshot, noncePair{}), diskio.FileMode))
+	require.NoError(t, diskio.ReplaceFile(files, testPath, encodeSnapshot(testNetwork, &snapshot, noncePair{}), diskio.FileMode))
 	return files, outbox.Snapshot{Channels: snapshot.Channels[1:], Records: snapshot.Records[1 : 1+pendingCount]}
 }
 
@@ -53,7 +55,7 @@ func TestErasureAfterAnUpgradeWithManyPendingTips(t *testing.T) {
 	file, _ := openOutbox(t, files)
 	for ; len(erased.Records) > 0; erased.Records = erased.Records[1:] {
 		fillDisk(files, 1000)
-		requireNoError(t, file.Write(&erased))
+		require.NoError(t, file.Write(&erased))
 		files.SetFault(nil)
 		files.LosePower(0)
 		var stored outbox.Snapshot
@@ -69,9 +71,9 @@ func TestErasureAfterAnUpgradeNeedsNoFreeSpace(t *testing.T) {
 	originalSize := len(files.Cached[testPath].Cached)
 	for range 3 {
 		file, stored := openOutbox(t, files)
-		requireEqual(t, "IsRestored", stored.IsRestored, false)
+		require.Equal(t, "IsRestored", stored.IsRestored, false)
 		fillDisk(files, 1000)
-		requireNoError(t, file.Write(&erased))
+		require.NoError(t, file.Write(&erased))
 		files.SetFault(nil)
 		files.LosePower(0)
 		for path, node := range files.Durable {

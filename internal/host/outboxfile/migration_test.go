@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/testutil/require"
+
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskformat"
@@ -17,13 +19,13 @@ import (
 
 func readTestFile(t testing.TB, name string) []byte {
 	data, err := os.ReadFile(filepath.Join("testdata", name))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
 func newDisk(t *testing.T, content []byte) *disktest.FileSystem {
 	files := disktest.NewFileSystem()
-	requireNoError(t, diskio.ReplaceFile(files, testPath, content, diskio.FileMode))
+	require.NoError(t, diskio.ReplaceFile(files, testPath, content, diskio.FileMode))
 	return files
 }
 
@@ -31,12 +33,12 @@ func TestFirstWriteMigratesEachVersionWhole(t *testing.T) {
 	for version := range snapshotFormat.Version {
 		data := readTestFile(t, fmt.Sprint("outbox-version-", version+1))
 		expected, nonces, err := decodeSnapshot(testNetwork, data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		files := newDisk(t, data)
-		requireNoError(t, diskio.ReplaceFile(files, testNoncePath, diskformat.EncodeDocument(nonceFormat, testNetwork, diskformat.AppendValue(nil, storedNonce{Nonce: nonces.Current})), diskio.FileMode))
+		require.NoError(t, diskio.ReplaceFile(files, testNoncePath, diskformat.EncodeDocument(nonceFormat, testNetwork, diskformat.AppendValue(nil, storedNonce{Nonce: nonces.Current})), diskio.FileMode))
 		file, stored := openOutbox(t, files)
-		requireNoError(t, file.Write(&stored))
-		requireEqual(t, "the version", diskformat.ReadVersion(files.Cached[testPath].Durable), rootFormat.Version)
+		require.NoError(t, file.Write(&stored))
+		require.Equal(t, "the version", diskformat.ReadVersion(files.Cached[testPath].Durable), rootFormat.Version)
 		requireStored(t, files, expected)
 	}
 }
@@ -46,8 +48,8 @@ func TestChannelOfAnEarlierReleasePaysOnceForItsWindows(t *testing.T) {
 	files := newDisk(t, appendParity(encodeSnapshot(testNetwork, &snapshot, noncePair{})))
 	for range 2 {
 		file, stored := openOutbox(t, files)
-		requireEqual(t, "UnmeteredCount", stored.Channels[0].UnmeteredCount, 14)
-		requireNoError(t, file.Write(&stored))
+		require.Equal(t, "UnmeteredCount", stored.Channels[0].UnmeteredCount, 14)
+		require.NoError(t, file.Write(&stored))
 	}
 }
 
@@ -65,21 +67,21 @@ func TestParityOfVersion8RestoresAnyPage(t *testing.T) {
 func TestPartlyOverwrittenFileKeepsItsPendingTips(t *testing.T) {
 	for name, pendingCount := range map[string]int{"outbox-with-rescue-copy": 1, "outbox-with-tombstones": 6} {
 		files := newDisk(t, readTestFile(t, name))
-		requireNoError(t, diskio.ReplaceFile(files, testPath+markerSuffix, nil, diskio.FileMode))
+		require.NoError(t, diskio.ReplaceFile(files, testPath+markerSuffix, nil, diskio.FileMode))
 		file, stored := openOutbox(t, files)
 		if len(stored.Records) != pendingCount || len(stored.Channels) != 1 || stored.Channels[0].Name != "kept" || !stored.IsRestored ||
 			!bytes.Equal(stored.Records[pendingCount-1].Message.Payload(), bytes.Repeat([]byte("pending "), 512)) {
 			t.Fatalf("%s has %d records, the channels %v and IsRestored %t", name, len(stored.Records), stored.Channels, stored.IsRestored)
 		}
-		requireNoError(t, file.Write(&stored))
+		require.NoError(t, file.Write(&stored))
 		requireStored(t, files, stored)
-		requireEqual(t, "the number of markers", len(files.FindPaths(markerSuffix)), 0)
+		require.Equal(t, "the number of markers", len(files.FindPaths(markerSuffix)), 0)
 	}
 }
 
 func TestUpgradeOnAFullDiskErasesWithTheEarlierReserve(t *testing.T) {
 	path, stages := filepath.Join(t.TempDir(), "outbox"), listTipStages(3)
-	requireNoError(t, writeVersion8(Options{diskio.OS{}, testNetwork, path, ""}, &stages[0], noncePair{}, true))
+	require.NoError(t, writeVersion8(Options{diskio.OS{}, testNetwork, path, ""}, &stages[0], noncePair{}, true))
 	files := &hookedFileSystem{FileSystem: diskio.OS{}, beforeWrite: refuseGrowth}
 	file, _ := openPath(t, files, path, "")
 	for index, snapshot := range stages {
@@ -87,32 +89,32 @@ func TestUpgradeOnAFullDiskErasesWithTheEarlierReserve(t *testing.T) {
 		if index == len(stages)-1 {
 			files.beforeWrite, expectedVersion = nil, rootFormat.Version
 		}
-		requireNoError(t, file.Write(&snapshot))
+		require.NoError(t, file.Write(&snapshot))
 		_, stored := openPath(t, files, path, "")
 		data, err := os.ReadFile(path)
-		requireNoError(t, err)
-		requireEqual(t, "the snapshot is stored", isSameSnapshot(stored, snapshot), true)
-		requireEqual(t, "the version", diskformat.ReadVersion(data), expectedVersion)
+		require.NoError(t, err)
+		require.Equal(t, "the snapshot is stored", isSameSnapshot(stored, snapshot), true)
+		require.Equal(t, "the version", diskformat.ReadVersion(data), expectedVersion)
 	}
 	names, err := files.ListDirectory(filepath.Dir(path))
-	requireNoError(t, err)
-	requireEqual(t, "the files", fmt.Sprint(names), "[outbox]")
+	require.NoError(t, err)
+	require.Equal(t, "the files", fmt.Sprint(names), "[outbox]")
 }
 
 func TestOutboxWithoutANonceIsRestoredIfItWasCreatedAfterItsLastChange(t *testing.T) {
 	for _, isCopy := range []bool{false, true} {
 		path := filepath.Join(t.TempDir(), "outbox")
-		requireNoError(t, os.WriteFile(path, readTestFile(t, "outbox-version-2"), diskio.FileMode))
+		require.NoError(t, os.WriteFile(path, readTestFile(t, "outbox-version-2"), diskio.FileMode))
 		if isCopy {
-			requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
 		}
 		_, stored := openPath(t, diskio.OS{}, path, filepath.Join(t.TempDir(), "nonce"))
-		requireEqual(t, "IsRestored", stored.IsRestored, isCopy && diskio.ReadBirthTime(path) > time.Now().Add(-30*time.Second).UnixNano())
+		require.Equal(t, "IsRestored", stored.IsRestored, isCopy && diskio.ReadBirthTime(path) > time.Now().Add(-30*time.Second).UnixNano())
 	}
 }
 
 func TestOutboxOfALaterVersionIsRefused(t *testing.T) {
 	document := diskformat.EncodeDocument(diskformat.Format{Magic: rootFormat.Magic, Version: rootFormat.Version + 1}, testNetwork, nil)
 	_, _, err := Open(Options{newDisk(t, document), testNetwork, testPath, ""})
-	requireError(t, err, diskformat.ErrUnknownVersion)
+	require.Error(t, err, diskformat.ErrUnknownVersion)
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/testutil/require"
+
 	"treecast/internal/core/outbox"
 	"treecast/internal/host/diskio"
 	"treecast/internal/testutil/disktest"
@@ -21,15 +23,15 @@ func TestOlderOutboxIsReadAsRestoredUntilTheCoreReplacesIt(t *testing.T) {
 		files, snapshot := disktest.NewFileSystem(), newSnapshot(1, 1)
 		snapshot.IsRequested = isRequested
 		file, _ := openOutbox(t, files)
-		requireNoError(t, file.Write(&snapshot))
+		require.NoError(t, file.Write(&snapshot))
 		backup := slices.Clone(files.Cached[testPath].Cached)
-		requireNoError(t, file.Write(&snapshot))
+		require.NoError(t, file.Write(&snapshot))
 		files.ModifyFile(testPath, func([]byte) []byte { return backup })
 		for index, expected := range []bool{true, true, false} {
 			file, stored := openOutbox(t, files)
-			requireEqual(t, "IsRestored", stored.IsRestored, expected)
+			require.Equal(t, "IsRestored", stored.IsRestored, expected)
 			stored.IsRestored = index == 0 // a scheduled rewrite keeps the flag
-			requireNoError(t, file.Write(&stored))
+			require.NoError(t, file.Write(&stored))
 		}
 	}
 }
@@ -38,9 +40,9 @@ func TestGenerationChangesOnlyWithALossOrRestoration(t *testing.T) {
 	files, generation := disktest.NewFileSystem(), uint64(0)
 	checkStart := func(description string, expectsChange bool) {
 		file, snapshot := openOutbox(t, files)
-		requireEqual(t, description+" changes the generation", file.GetGeneration() != generation, expectsChange)
+		require.Equal(t, description+" changes the generation", file.GetGeneration() != generation, expectsChange)
 		generation = file.GetGeneration()
-		requireNoError(t, file.Write(&snapshot))
+		require.NoError(t, file.Write(&snapshot))
 	}
 	checkStart("the first start", true)
 	backup := slices.Clone(files.Cached[testPath].Cached)
@@ -50,7 +52,7 @@ func TestGenerationChangesOnlyWithALossOrRestoration(t *testing.T) {
 		checkStart("a restoration", true)
 		checkStart("a restart", false)
 	}
-	requireNoError(t, files.Remove(testPath))
+	require.NoError(t, files.Remove(testPath))
 	checkStart("a loss", true)
 }
 
@@ -73,9 +75,9 @@ func TestOutboxWorksIfNoNonceFileCanBeCreated(t *testing.T) {
 	files := disktest.NewFileSystem()
 	for range 2 {
 		file, stored := openOutbox(t, files)
-		requireEqual(t, "IsRestored", stored.IsRestored, false)
+		require.Equal(t, "IsRestored", stored.IsRestored, false)
 		files.FailPath(testNoncePath, disktest.OperationOpen, syscall.EROFS)
-		requireNoError(t, errors.Join(file.Write(&stored), file.Write(&stored)))
+		require.NoError(t, errors.Join(file.Write(&stored), file.Write(&stored)))
 		files.SetFault(nil)
 	}
 }
@@ -83,23 +85,23 @@ func TestOutboxWorksIfNoNonceFileCanBeCreated(t *testing.T) {
 func TestNonceThatCannotBeReadOrSyncedIsAnError(t *testing.T) {
 	files, snapshot := disktest.NewFileSystem(), newSnapshot(1, 1)
 	file, _ := openOutbox(t, files)
-	requireNoError(t, file.Write(&snapshot))
+	require.NoError(t, file.Write(&snapshot))
 	files.SetFault(func(called disktest.Operation, path string) error {
 		if called == disktest.OperationSync && strings.HasPrefix(path, testNoncePath) {
 			return syscall.EIO
 		}
 		return nil
 	})
-	requireError(t, file.Write(&snapshot), diskio.ErrOutcomeUnknown)
+	require.Error(t, file.Write(&snapshot), diskio.ErrOutcomeUnknown)
 	files.FailPath(testNoncePath, disktest.OperationOpen, syscall.EACCES)
 	_, _, err := Open(file.options)
-	requireError(t, err, syscall.EACCES)
+	require.Error(t, err, syscall.EACCES)
 }
 
 func TestUnreadableNonceFileMarksTheOutboxAsRestored(t *testing.T) {
 	files, snapshot := disktest.NewFileSystem(), newSnapshot(1, 1)
 	file, _ := openOutbox(t, files)
-	requireNoError(t, file.Write(&snapshot))
+	require.NoError(t, file.Write(&snapshot))
 	files.FailPath(testNoncePath, disktest.OperationOpen, diskio.ErrBadPage)
 	snapshot.IsRestored = true
 	requireStored(t, files, snapshot)
@@ -108,7 +110,7 @@ func TestUnreadableNonceFileMarksTheOutboxAsRestored(t *testing.T) {
 func TestNonceFileWhoseBlockCannotBeOverwrittenIsReplaced(t *testing.T) {
 	files, snapshot := disktest.NewFileSystem(), newSnapshot(1, 1)
 	file, _ := openOutbox(t, files)
-	requireNoError(t, file.Write(&snapshot))
+	require.NoError(t, file.Write(&snapshot))
 	damaged := files.Cached[testNoncePath]
 	files.SetFault(func(called disktest.Operation, path string) error {
 		if called == disktest.OperationWrite && files.Cached[path] == damaged {
@@ -116,19 +118,19 @@ func TestNonceFileWhoseBlockCannotBeOverwrittenIsReplaced(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, file.Write(&snapshot))
+	require.NoError(t, file.Write(&snapshot))
 	_, stored := reopenAfterPowerLoss(t, files, 0)
-	requireEqual(t, "IsRestored", stored.IsRestored, false)
+	require.Equal(t, "IsRestored", stored.IsRestored, false)
 }
 
 func TestOverwrittenNonceFileMarksAnOutboxWithoutANonceAsRestored(t *testing.T) {
 	path, noncePath, snapshot := filepath.Join(t.TempDir(), "outbox"), filepath.Join(t.TempDir(), "nonce"), newSnapshot(1, 1)
 	file, _ := openPath(t, diskio.OS{}, path, "")
-	requireNoError(t, errors.Join(file.Write(&snapshot), os.WriteFile(noncePath, bytes.Repeat([]byte("restored\n"), 20), diskio.FileMode)))
+	require.NoError(t, errors.Join(file.Write(&snapshot), os.WriteFile(noncePath, bytes.Repeat([]byte("restored\n"), 20), diskio.FileMode)))
 	for _, expected := range []bool{true, false} {
 		file, stored := openPath(t, diskio.OS{}, path, noncePath)
-		requireEqual(t, "IsRestored", stored.IsRestored, expected)
-		requireNoError(t, file.Write(&snapshot))
+		require.Equal(t, "IsRestored", stored.IsRestored, expected)
+		require.NoError(t, file.Write(&snapshot))
 	}
 }
 
@@ -136,34 +138,34 @@ func TestCopyOfTheWholeDeskIsReadAsRestored(t *testing.T) {
 	isRestored := func(directory string) bool {
 		file, stored := openPath(t, diskio.OS{}, filepath.Join(directory, "outbox"), filepath.Join(directory, "nonce"))
 		defer file.Close()
-		requireNoError(t, file.Write(&stored))
+		require.NoError(t, file.Write(&stored))
 		return stored.IsRestored
 	}
 	original, renamed, copied := t.TempDir(), filepath.Join(t.TempDir(), "desk"), t.TempDir()
 	isRestored(original)
-	requireNoError(t, errors.Join(os.Rename(original, renamed), os.Chmod(filepath.Join(renamed, "nonce"), diskio.FileMode)))
-	requireEqual(t, "IsRestored after a rename", isRestored(renamed), false)
+	require.NoError(t, errors.Join(os.Rename(original, renamed), os.Chmod(filepath.Join(renamed, "nonce"), diskio.FileMode)))
+	require.Equal(t, "IsRestored after a rename", isRestored(renamed), false)
 	time.Sleep(50 * time.Millisecond) // file times have a resolution of up to 16 ms
-	requireNoError(t, os.CopyFS(copied, os.DirFS(renamed)))
-	requireEqual(t, "IsRestored of a copy", isRestored(copied), diskio.ReadBirthTime(copied) != 0)
+	require.NoError(t, os.CopyFS(copied, os.DirFS(renamed)))
+	require.Equal(t, "IsRestored of a copy", isRestored(copied), diskio.ReadBirthTime(copied) != 0)
 }
 
 func TestNonceFileOfAnotherUserIsReplaced(t *testing.T) {
 	files, snapshot := disktest.NewFileSystem(), newSnapshot(1, 1)
 	file, _ := openOutbox(t, files)
-	requireNoError(t, file.Write(&snapshot))
+	require.NoError(t, file.Write(&snapshot))
 	files.ModifyFile(testNoncePath, func([]byte) []byte { return []byte("restored\n") })
 	foreign := files.Cached[testNoncePath]
 	for _, expected := range []bool{true, false} {
 		file, stored := openOutbox(t, files)
-		requireEqual(t, "IsRestored", stored.IsRestored, expected)
+		require.Equal(t, "IsRestored", stored.IsRestored, expected)
 		files.SetFault(func(called disktest.Operation, path string) error {
 			if called == disktest.OperationOpen && files.Cached[path] == foreign {
 				return syscall.EACCES
 			}
 			return nil
 		})
-		requireNoError(t, file.Write(&snapshot))
+		require.NoError(t, file.Write(&snapshot))
 		files.SetFault(nil)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"treecast/internal/testutil/require"
+
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskformat"
@@ -37,10 +39,10 @@ func TestEachWriteIsReadBack(t *testing.T) {
 	for _, count := range []int{1, 8, 9, 40} {
 		files := disktest.NewFileSystem()
 		file, stored := openOutbox(t, files)
-		requireEqual(t, "a missing outbox is empty", isSameSnapshot(stored, outbox.Snapshot{}), true)
+		require.Equal(t, "a missing outbox is empty", isSameSnapshot(stored, outbox.Snapshot{}), true)
 		for _, snapshot := range listTipStages(count) {
-			requireNoError(t, file.Write(&snapshot))
-			requireEqual(t, "the number of sealed receipts", len(requireStored(t, files.Clone(), snapshot).Sealed), sealedBlockCount)
+			require.NoError(t, file.Write(&snapshot))
+			require.Equal(t, "the number of sealed receipts", len(requireStored(t, files.Clone(), snapshot).Sealed), sealedBlockCount)
 		}
 	}
 }
@@ -61,7 +63,7 @@ func TestScheduledWritesDoNotShowWhetherTheDeskSends(t *testing.T) {
 			if calls, file.fullWriteTime = nil, time.Now().Add(time.Second); isFull {
 				file.fullWriteTime = time.Time{}
 			}
-			requireNoError(t, file.Write(&snapshot))
+			require.NoError(t, file.Write(&snapshot))
 			return fmt.Sprint(calls)
 		}
 		recordWrite(outbox.Snapshot{}, true)
@@ -73,19 +75,19 @@ func TestScheduledWritesDoNotShowWhetherTheDeskSends(t *testing.T) {
 				if index == 3 {
 					recordWrite(stages[3], true) // A receipt outlives maxFullWriteInterval.
 				}
-				requireEqual(t, fmt.Sprint("the I/O of stage ", index+1), recordWrite(snapshot, isFull), expected)
+				require.Equal(t, fmt.Sprint("the I/O of stage ", index+1), recordWrite(snapshot, isFull), expected)
 			}
 		}
 		previousCount := files.GetCounts()[disktest.OperationSync]
 		recordWrite(outbox.Snapshot{}, false)
-		requireEqual(t, "the syncs of a scheduled write", files.GetCounts()[disktest.OperationSync]-previousCount, 1)
+		require.Equal(t, "the syncs of a scheduled write", files.GetCounts()[disktest.OperationSync]-previousCount, 1)
 	})
 }
 
 // describeFile returns all that the bytes of an outbox show, apart from random values.
 func describeFile(t *testing.T, data []byte) string {
 	stored, err := decodeFile(testNetwork, slices.Clone(data))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sealedCount := len(stored.snapshot.Sealed)
 	stored.snapshot.Sealed = nil
 	isZero := func(page []byte) bool { return bytes.Equal(page, make([]byte, pageSize)) }
@@ -98,10 +100,10 @@ func TestFileOfAFormerSenderIsLikeThatOfAnIdleDesk(t *testing.T) {
 	for _, count := range []int{0, 1, 8, 9, 40, 128} {
 		files, stages := disktest.NewFileSystem(), listTipStages(count)
 		file, _ := openOutbox(t, files)
-		requireNoError(t, file.Write(&outbox.Snapshot{}))
+		require.NoError(t, file.Write(&outbox.Snapshot{}))
 		var secrets [][]byte
 		for _, snapshot := range stages[:4] {
-			requireNoError(t, file.Write(&snapshot))
+			require.NoError(t, file.Write(&snapshot))
 			for _, located := range file.layout.body.messages {
 				secrets = append(secrets, located.Key[:])
 			}
@@ -110,7 +112,7 @@ func TestFileOfAFormerSenderIsLikeThatOfAnIdleDesk(t *testing.T) {
 			secrets = append(secrets, record.Receipt.ID[:], record.Receipt.Tag[:], record.Message.Payload()[:16], record.Sealed.Label[:])
 		}
 		cached := slices.Clone(files.Cached[testPath].Cached)
-		requireNoError(t, file.Write(&stages[3])) // It syncs the second copy of the root.
+		require.NoError(t, file.Write(&stages[3])) // It syncs the second copy of the root.
 		for _, data := range [][]byte{cached, files.Cached[testPath].Durable} {
 			if slices.ContainsFunc(secrets, func(secret []byte) bool { return bytes.Contains(data, secret) }) {
 				t.Errorf("after %d tips, the file has a key, an ID, a tag, a payload or a label", count)
@@ -119,15 +121,15 @@ func TestFileOfAFormerSenderIsLikeThatOfAnIdleDesk(t *testing.T) {
 		if count == 0 {
 			expected = describeFile(t, cached)
 		}
-		requireEqual(t, fmt.Sprint("the file after ", count, " tips"), describeFile(t, cached), expected)
+		require.Equal(t, fmt.Sprint("the file after ", count, " tips"), describeFile(t, cached), expected)
 	}
 }
 
 func TestRequestedErasureIsDurableAtOnce(t *testing.T) {
 	files, snapshot := disktest.NewFileSystem(), newSnapshot(1, 1)
 	file, _ := openOutbox(t, files)
-	requireNoError(t, errors.Join(file.Write(&snapshot), file.Write(&outbox.Snapshot{IsRequested: true})))
-	requireEqual(t, "the disk has the ID", bytes.Contains(files.Cached[testPath].Durable, snapshot.Records[0].Receipt.ID[:]), false)
+	require.NoError(t, errors.Join(file.Write(&snapshot), file.Write(&outbox.Snapshot{IsRequested: true})))
+	require.Equal(t, "the disk has the ID", bytes.Contains(files.Cached[testPath].Durable, snapshot.Records[0].Receipt.ID[:]), false)
 }
 
 func TestExpiredReceiptIsErasedByAFullWrite(t *testing.T) {
@@ -135,11 +137,11 @@ func TestExpiredReceiptIsErasedByAFullWrite(t *testing.T) {
 		files, stages := disktest.NewFileSystem(), listTipStages(1)
 		file, _ := openOutbox(t, files)
 		for _, snapshot := range stages {
-			requireNoError(t, file.Write(&snapshot))
+			require.NoError(t, file.Write(&snapshot))
 		}
 		time.Sleep(maxFullWriteInterval)
-		requireNoError(t, file.Write(&outbox.Snapshot{}))
-		requireEqual(t, "the receipt is stored", slices.Contains(requireStored(t, files, outbox.Snapshot{}).Sealed, stages[3].Sealed[0]), false)
+		require.NoError(t, file.Write(&outbox.Snapshot{}))
+		require.Equal(t, "the receipt is stored", slices.Contains(requireStored(t, files, outbox.Snapshot{}).Sealed, stages[3].Sealed[0]), false)
 	})
 }
 
@@ -150,8 +152,8 @@ func TestTipThatWasNotAcceptedLeavesNoSealedReceipt(t *testing.T) {
 	failed.Message, failed.Receipt.State = nil, outbox.StateFailed
 	file, _ := openOutbox(t, files)
 	for index, snapshot := range []outbox.Snapshot{pending, {Records: []outbox.Record{failed}}, {}} {
-		requireNoError(t, file.Write(&snapshot))
-		requireEqual(t, fmt.Sprint("the receipt is stored by write ", index), slices.Contains(requireStored(t, files.Clone(), snapshot).Sealed, failed.Sealed), false)
+		require.NoError(t, file.Write(&snapshot))
+		require.Equal(t, fmt.Sprint("the receipt is stored by write ", index), slices.Contains(requireStored(t, files.Clone(), snapshot).Sealed, failed.Sealed), false)
 	}
 }
 
@@ -160,11 +162,11 @@ func TestEachProcessAddsOneBlockOfSealedReceipts(t *testing.T) {
 		files := disktest.NewFileSystem()
 		for index := range 3 {
 			file, stored := openOutbox(t, files)
-			requireEqual(t, "the number of sealed receipts", len(stored.Sealed), index*sealedBlockCount)
+			require.Equal(t, "the number of sealed receipts", len(stored.Sealed), index*sealedBlockCount)
 			for range ownCount {
 				stored.Sealed = append(stored.Sealed, newSealedReceipt())
 			}
-			requireNoError(t, file.Write(&stored))
+			require.NoError(t, file.Write(&stored))
 		}
 	}
 }
@@ -172,7 +174,7 @@ func TestEachProcessAddsOneBlockOfSealedReceipts(t *testing.T) {
 func TestStopJustAfterABurstLeavesAsManySealedReceiptsAsAtAnIdleDesk(t *testing.T) {
 	files, concealed := disktest.NewFileSystem(), listTipStages(129)[3]
 	file, _ := openOutbox(t, files)
-	requireNoError(t, file.Write(&concealed))
+	require.NoError(t, file.Write(&concealed))
 	var violation error
 	if count := len(requireStored(t, files, concealed).Sealed); count != sealedBlockCount {
 		violation = fmt.Errorf("the outbox has %d; expected %d", count, sealedBlockCount)
@@ -224,7 +226,7 @@ func TestPowerFailureAtAnyStepKeepsTheLastConfirmedSnapshot(t *testing.T) {
 			for haltIndex, isComplete := 0, false; !isComplete; haltIndex++ {
 				files, candidates := disktest.NewFileSystem(), []outbox.Snapshot{{}}
 				if isUpgrade {
-					requireNoError(t, writeVersion8(Options{files, testNetwork, testPath, ""}, &earlier, noncePair{}, true))
+					require.NoError(t, writeVersion8(Options{files, testNetwork, testPath, ""}, &earlier, noncePair{}, true))
 					candidates[0] = earlier
 				}
 				file, _ := openOutbox(t, files)
@@ -251,22 +253,22 @@ func TestRootThatWasNeverSyncedDoesNotReleaseTheDurableBody(t *testing.T) {
 	for seed := range 36 {
 		files := disktest.NewFileSystem()
 		file, _ := openOutbox(t, files)
-		requireNoError(t, file.Write(&snapshots[0]))
+		require.NoError(t, file.Write(&snapshots[0]))
 		failOnceThenHalt(files, 5, 6, syscall.EIO)
-		requireError(t, file.Write(&snapshots[1]), diskio.ErrOutcomeUnknown)
+		require.Error(t, file.Write(&snapshots[1]), diskio.ErrOutcomeUnknown)
 		files.SetFault(nil)
 		file, _ = openOutbox(t, files)
 		files.HaltAfter(seed / 2)
 		_ = file.Write(&snapshots[2])
 		_, stored := reopenAfterPowerLoss(t, files, seed)
-		requireEqual(t, "one of the snapshots is stored", slices.ContainsFunc(snapshots, func(written outbox.Snapshot) bool { return isSameSnapshot(stored, written) }), true)
+		require.Equal(t, "one of the snapshots is stored", slices.ContainsFunc(snapshots, func(written outbox.Snapshot) bool { return isSameSnapshot(stored, written) }), true)
 	}
 }
 
 func TestFailingSyncsRefuseARequestWithAKnownOutcome(t *testing.T) {
 	files, previous, next := disktest.NewFileSystem(), newSnapshot(1, 1), newSnapshot(2, 1)
 	file, _ := openOutbox(t, files)
-	requireNoError(t, file.Write(&previous))
+	require.NoError(t, file.Write(&previous))
 	files.FailOperation(disktest.OperationSync, syscall.EIO)
 	previous.IsRequested = false
 	for _, snapshot := range []outbox.Snapshot{previous, next, previous} {
@@ -280,7 +282,7 @@ func TestFailingSyncsRefuseARequestWithAKnownOutcome(t *testing.T) {
 func TestDeletedOrUnwritableFileIsReplaced(t *testing.T) {
 	files, snapshot := disktest.NewFileSystem(), newSnapshot(1, 1)
 	file, _ := openOutbox(t, files)
-	requireNoError(t, errors.Join(file.Write(&snapshot), files.Remove(testPath), file.Write(&snapshot)))
+	require.NoError(t, errors.Join(file.Write(&snapshot), files.Remove(testPath), file.Write(&snapshot)))
 	requireStored(t, files, snapshot)
 	damaged, snapshot := files.Cached[testPath], newSnapshot(2, 1)
 	files.SetFault(func(called disktest.Operation, path string) error {
@@ -289,7 +291,7 @@ func TestDeletedOrUnwritableFileIsReplaced(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, file.Write(&snapshot))
+	require.NoError(t, file.Write(&snapshot))
 	requireStored(t, files, snapshot)
 }
 
@@ -303,7 +305,7 @@ func damagePage(files *disktest.FileSystem, offset int64) {
 func TestOutboxSurvivesTheLossOfAnyPageAfterAPowerFailure(t *testing.T) {
 	files, stages := disktest.NewFileSystem(), listTipStages(8)
 	file, _ := openOutbox(t, files)
-	requireNoError(t, errors.Join(file.Write(&stages[0]), file.Write(&stages[1])))
+	require.NoError(t, errors.Join(file.Write(&stages[0]), file.Write(&stages[1])))
 	for offset := int64(0); offset < file.layout.fileSize; offset += pageSize {
 		damaged := files.Clone()
 		damaged.ModifyFile(testPath, func([]byte) []byte { return files.Cached[testPath].Durable })
@@ -321,7 +323,7 @@ func TestOutboxSurvivesTheLossOfAnyPageAfterAPowerFailure(t *testing.T) {
 func TestCorruptOutboxIsAnError(t *testing.T) {
 	intact, previous, snapshot := disktest.NewFileSystem(), newSnapshot(1, 1), newSnapshot(2, 1)
 	file, _ := openOutbox(t, intact)
-	requireNoError(t, errors.Join(file.Write(&previous), file.Write(&snapshot)))
+	require.NoError(t, errors.Join(file.Write(&previous), file.Write(&snapshot)))
 	live := file.layout.body
 	for _, offsets := range [][]int64{{live.offset, live.offset + pageSize}, {0, pageSize, rootSize, rootSize + pageSize}} {
 		files := intact.Clone()
@@ -329,16 +331,16 @@ func TestCorruptOutboxIsAnError(t *testing.T) {
 			damagePage(files, offset)
 		}
 		_, _, err := Open(Options{files, testNetwork, testPath, ""})
-		requireError(t, err, diskformat.ErrCorrupt)
+		require.Error(t, err, diskformat.ErrCorrupt)
 	}
 	for _, size := range []int64{0, 100, rootSize - pageSize, rootSize, live.getEnd() - 1} {
 		files := intact.Clone()
 		files.ModifyFile(testPath, func(data []byte) []byte { return data[:size] })
 		_, _, err := Open(Options{files, testNetwork, testPath, ""})
-		requireError(t, err, diskformat.ErrCorrupt)
+		require.Error(t, err, diskformat.ErrCorrupt)
 	}
 	_, _, err := Open(Options{Files: intact, Path: testPath})
-	requireError(t, err, diskformat.ErrWrongNetwork)
+	require.Error(t, err, diskformat.ErrWrongNetwork)
 }
 
 // Each restart adds a block of padding, until the disk has no room for that.
@@ -346,12 +348,12 @@ func TestFullDiskAllowsEveryErasureButNoLargerBody(t *testing.T) {
 	for _, count := range []int{1, 8, 22, 140} {
 		files, stages := disktest.NewFileSystem(), listTipStages(count)
 		file, _ := openOutbox(t, files)
-		requireNoError(t, file.Write(&stages[0]))
+		require.NoError(t, file.Write(&stages[0]))
 		full := &hookedFileSystem{FileSystem: files, beforeWrite: refuseGrowth}
 		var stored outbox.Snapshot
 		for range 6 {
 			file, stored = openOutbox(t, full)
-			requireNoError(t, file.Write(&stored))
+			require.NoError(t, file.Write(&stored))
 		}
 		larger := newSnapshot(2, count+20)
 		if err := file.Write(&larger); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, diskio.ErrOutcomeUnknown) {
@@ -359,7 +361,7 @@ func TestFullDiskAllowsEveryErasureButNoLargerBody(t *testing.T) {
 		}
 		for _, snapshot := range stages[1:] {
 			snapshot.Sealed = append(snapshot.Sealed, stored.Sealed...)
-			requireNoError(t, file.Write(&snapshot))
+			require.NoError(t, file.Write(&snapshot))
 			requireStored(t, files.Clone(), snapshot)
 		}
 	}
@@ -367,10 +369,10 @@ func TestFullDiskAllowsEveryErasureButNoLargerBody(t *testing.T) {
 
 func TestFileOfVersion9HasAFixedLayout(t *testing.T) {
 	data, err := os.ReadFile("testdata/outbox-version-9")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stored, err := decodeFile(testNetwork, data)
-	requireNoError(t, err)
-	requireEqual(t, "the snapshots are equal", isSameSnapshot(stored.snapshot, newVersion7Snapshot(t)), true)
+	require.NoError(t, err)
+	require.Equal(t, "the snapshots are equal", isSameSnapshot(stored.snapshot, newVersion7Snapshot(t)), true)
 }
 
 func FuzzDecodeFile(f *testing.F) {

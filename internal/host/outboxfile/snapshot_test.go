@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"testing"
 
+	"treecast/internal/testutil/require"
+
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskformat"
@@ -16,7 +18,7 @@ import (
 // newVersion1Snapshot returns the content of testdata/outbox-version-1, which the first release wrote.
 func newVersion1Snapshot(t *testing.T) outbox.Snapshot {
 	sent, err := message.Sign(testNetwork, message.ChannelKey{1}, message.Reference{}, 500_000, []byte("tip"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	receipt := outbox.Receipt{
 		ID: sent.ID(), Tag: sent.Tag(), Sequence: 1, Remaining: outbox.UnlimitedRemaining, State: outbox.StatePending,
 	}
@@ -45,9 +47,9 @@ func newVersion2Snapshot(t *testing.T) outbox.Snapshot {
 func requireOutboxFile(t *testing.T, path string, expected outbox.Snapshot) []byte {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, _, err := decodeSnapshot(testNetwork, data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("%s holds %+v; expected %+v", path, actual, expected)
 	}
@@ -76,7 +78,7 @@ func TestOutboxOfVersion3IsReadWhole(t *testing.T) {
 func newVersion4Snapshot(t *testing.T) outbox.Snapshot {
 	snapshot := newVersion3Snapshot(t)
 	sent, err := message.Draft{Hour: 500_001, Form: message.FormRenewed, Payload: []byte("tip")}.Sign(testNetwork, message.ChannelKey{1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	snapshot.Channels[0].Last, snapshot.Records[0].Message = sent.Reference(), sent
 	snapshot.Records[0].Renewal = outbox.Renewal{Key: message.ChannelKey{1}, FirstHour: 500_000, IsUnsent: true}
 	snapshot.Records[0].IsChannelClosed, snapshot.Records[0].IsWithheld, snapshot.Records[0].ArrivalCount = true, true, 2.5
@@ -127,22 +129,22 @@ func TestOutboxOfVersion8HasFixedBytes(t *testing.T) {
 	snapshot := newVersion7Snapshot(t)
 	snapshot.Records[0].Search.Start, snapshot.Records[0].AwaitsWrite = 33, true
 	expected := requireOutboxFile(t, "testdata/outbox-version-8", snapshot)
-	requireEqual(t, "the encoding is equal", bytes.Equal(encodeSnapshot(testNetwork, &snapshot, noncePair{18, 19}), expected), true)
+	require.Equal(t, "the encoding is equal", bytes.Equal(encodeSnapshot(testNetwork, &snapshot, noncePair{18, 19}), expected), true)
 }
 
 func TestOutboxKeepsTheReplyReserve(t *testing.T) {
 	snapshot := newVersion5Snapshot(t)
 	snapshot.Channels[0].HasReplyReserve = true
 	decoded, _, err := decodeSnapshot(testNetwork, encodeSnapshot(testNetwork, &snapshot, noncePair{}))
-	requireNoError(t, err)
-	requireEqual(t, "the channel", decoded.Channels[0], snapshot.Channels[0])
+	require.NoError(t, err)
+	require.Equal(t, "the channel", decoded.Channels[0], snapshot.Channels[0])
 }
 
 func TestExposureOfAnEarlierVersionCountsAsBroadcasts(t *testing.T) {
 	for exposure, expected := range map[float32]uint16{0: 2, 60: 2, 61: 3, 1e9: math.MaxUint16} {
 		encoded := diskformat.AppendValue(nil, storedChannel{LastSequence: 2})
 		encoded = diskformat.AppendList(diskformat.AppendValue(encoded[:len(encoded)-4], exposure), []byte("name"))
-		requireEqual(t, "UnmeteredCount", decodeChannel(&diskformat.Decoder{Remaining: encoded}, 1).UnmeteredCount, expected)
+		require.Equal(t, "UnmeteredCount", decodeChannel(&diskformat.Decoder{Remaining: encoded}, 1).UnmeteredCount, expected)
 	}
 }
 
@@ -156,7 +158,7 @@ func TestOutboxKeepsEachPendingFlag(t *testing.T) {
 			t.Fatal(err)
 		}
 		decoded.Records[0].Message = snapshot.Records[0].Message
-		requireEqual(t, "the record", decoded.Records[0], snapshot.Records[0])
+		require.Equal(t, "the record", decoded.Records[0], snapshot.Records[0])
 	}
 }
 
@@ -175,19 +177,19 @@ func TestChangesOfAPendingRecordKeepItsSize(t *testing.T) {
 		changed := stored
 		changed.IsChannelClosed, changed.IsWithheld, changed.ArrivalCount = true, true, 0.1
 		changed.Renewal.IsUnsent = key != message.ChannelKey{}
-		requireEqual(t, "record size", len(appendRecord(nil, changed)), len(appendRecord(nil, stored)))
+		require.Equal(t, "record size", len(appendRecord(nil, changed)), len(appendRecord(nil, stored)))
 	}
 }
 
 func FuzzDecodeSnapshot(f *testing.F) {
 	body, err := diskformat.DecodeDocument(snapshotFormat, testNetwork, readTestFile(f, "outbox-version-8"))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if decoded, nonces, err := decodeSnapshot(testNetwork, diskformat.EncodeDocument(snapshotFormat, testNetwork, body)); err == nil {
 			again, _, err := decodeSnapshot(testNetwork, encodeSnapshot(testNetwork, &decoded, nonces))
-			requireNoError(t, err)
-			requireEqual(t, "the snapshots are equal", reflect.DeepEqual(again, decoded), true)
+			require.NoError(t, err)
+			require.Equal(t, "the snapshots are equal", reflect.DeepEqual(again, decoded), true)
 		}
 	})
 }

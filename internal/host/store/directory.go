@@ -3,6 +3,7 @@ package store
 import (
 	"treecast/internal/core/directory"
 	"treecast/internal/format/chain"
+	"treecast/internal/host/inboxlog"
 )
 
 // Directory returns the database of this node as a directory. Its GetKey is nil until CreateDirectoryKey.
@@ -14,7 +15,7 @@ func (store *Store) CreateDirectoryKey() (chain.DirectoryKey, error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if store.isClosed {
-		return chain.DirectoryKey{}, ErrClosed
+		return chain.DirectoryKey{}, inboxlog.ErrClosed
 	}
 	return store.database.CreateKey()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/host/diskio"
+	"treecast/internal/host/inboxlog"
 )
 
 const (
@@ -37,8 +39,9 @@ type FrameRecord struct {
 // FrameTable is a hash table that lasts until Close, evicts nothing, and overflows to a file. A key has one page
 // in each level, and is in the first of them that had room. Its methods are safe for concurrent use.
 type FrameTable struct {
-	log  *diskLog
-	path string
+	log   *inboxlog.Store
+	files diskio.FileSystem
+	path  string
 
 	mutex sync.Mutex
 	// salt keeps a member from choosing keys that share their pages.
@@ -61,7 +64,7 @@ func (table *FrameTable) Reset() {
 	defer table.mutex.Unlock()
 	if table.opened != nil {
 		diskio.CloseQuietly(table.opened)
-		_ = table.log.options.files.Remove(table.path) // Its content is never read again.
+		_ = table.files.Remove(table.path) // Its content is never read again.
 	}
 	table.salt, table.opened, table.resident, table.checksums, table.err = rand.Text(), nil, map[int]*framePage{}, nil, nil
 }
@@ -89,7 +92,7 @@ func (table *FrameTable) PutRecord(key []byte, record FrameRecord) error {
 	defer table.mutex.Unlock()
 	slot := table.findSlot(key)
 	if page := table.readPage(slot.pageIndex); table.err == nil {
-		copy(page[slot.offset:], byteOrder.AppendUint64(byteOrder.AppendUint64(slot.digest[:frameDigestSize], uint64(record.Position)), record.Data))
+		copy(page[slot.offset:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(slot.digest[:frameDigestSize], uint64(record.Position)), record.Data))
 		table.writePage(slot.pageIndex, page)
 	}
 	return table.err
@@ -105,14 +108,14 @@ type frameSlot struct {
 
 // findSlot returns the slot that has key, or else the first that is expired or unused.
 func (table *FrameTable) findSlot(key []byte) frameSlot {
-	slot, start := frameSlot{digest: sha256.Sum256(append([]byte(table.salt), key...))}, table.log.Start()
-	hash, hasVacancy := byteOrder.Uint64(slot.digest[frameDigestSize:]), false
+	slot, start := frameSlot{digest: sha256.Sum256(append([]byte(table.salt), key...))}, table.log.GetStartPosition()
+	hash, hasVacancy := binary.BigEndian.Uint64(slot.digest[frameDigestSize:]), false
 	for firstIndex, pageCount := 0, residentPageCount; table.err == nil; firstIndex, pageCount = firstIndex+pageCount, 4*pageCount {
 		pageIndex := firstIndex + int(hash%uint64(pageCount))
 		page := table.readPage(pageIndex)
 		for offset := 0; offset < framePageSize; offset += frameSlotSize {
 			stored := (*[frameSlotSize]byte)(page[offset:])
-			record := FrameRecord{inbox.Position(byteOrder.Uint64(stored[frameDigestSize:])), byteOrder.Uint64(stored[frameDigestSize+8:])}
+			record := FrameRecord{inbox.Position(binary.BigEndian.Uint64(stored[frameDigestSize:])), binary.BigEndian.Uint64(stored[frameDigestSize+8:])}
 			hasKey, isUnused := bytes.Equal(stored[:frameDigestSize], slot.digest[:frameDigestSize]), [frameDigestSize]byte(stored[:]) == [frameDigestSize]byte{}
 			if hasKey || !hasVacancy && (isUnused || record.Position < start) {
 				slot.pageIndex, slot.offset, slot.record, slot.isLive, hasVacancy = pageIndex, offset, record, hasKey && record.Position >= start, true
@@ -150,7 +153,7 @@ func (table *FrameTable) writePage(index int, page *framePage) {
 
 func (table *FrameTable) storePage(index int, page *framePage) (err error) {
 	if table.opened == nil {
-		if table.opened, err = table.log.options.files.OpenFile(table.path, os.O_RDWR|os.O_CREATE, diskio.FileMode); err != nil {
+		if table.opened, err = table.files.OpenFile(table.path, os.O_RDWR|os.O_CREATE, diskio.FileMode); err != nil {
 			return err
 		}
 	}

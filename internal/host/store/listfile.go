@@ -11,6 +11,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/host/diskformat"
 	"treecast/internal/host/diskio"
+	"treecast/internal/host/inboxlog"
 )
 
 // ErrListNotWritten means that a change of the pins or the watches could not be stored.
@@ -114,12 +115,12 @@ func (list *listFile[Item]) writeItems(items []Item) error {
 }
 
 // openLists erases the partial copies that a killed process has left, which may have items that the user removes later.
-func (store *Store) openLists(options Options) error {
+func (store *Store) openLists(options inboxlog.Options) error {
 	store.pins, store.watches = newPinFile(store.directory, options), newWatchFile(store.directory, options)
 	store.amendments = newAmendmentFile(store.directory, options)
 	var err error
 	for _, path := range []string{store.pins.path, store.amendments.path, store.watches.path} {
-		err = errors.Join(err, diskio.RemovePartialCopies(options.files, path))
+		err = errors.Join(err, diskio.RemovePartialCopies(options.Files, path))
 	}
 	return err
 }

@@ -4,18 +4,19 @@ import (
 	"path/filepath"
 
 	"treecast/internal/core/outbox"
+	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/outboxfile"
 )
 
 const outboxName = "outbox"
 
 // ReadOutbox opens the outbox, and returns its snapshot; see outboxfile.Open. Call it once, before the outbox's other methods.
-func (store *Store) ReadOutbox() (snapshot outbox.Snapshot, err error) {
+func (store *Store) ReadOutbox(noncePath string) (snapshot outbox.Snapshot, err error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.outbox, snapshot, err = outboxfile.Open(outboxfile.Options{
-		Files: store.log.files, Network: store.log.options.Network,
-		Path: filepath.Join(store.directory, outboxName), NoncePath: store.log.options.OutboxNonceFile,
+		Files: store.GetFiles(), Network: store.options.Network,
+		Path: filepath.Join(store.directory, outboxName), NoncePath: noncePath,
 	})
 	if err == nil {
 		store.outboxGeneration = store.outbox.GetGeneration()
@@ -28,7 +29,7 @@ func (store *Store) WriteOutbox(snapshot *outbox.Snapshot) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if store.isClosed {
-		return ErrClosed
+		return inboxlog.ErrClosed
 	}
 	return store.outbox.Write(snapshot)
 }

@@ -1,16 +1,15 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
 
-	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskformat"
+	"treecast/internal/host/inboxlog"
 )
 
 // maxPinCount bounds the file, and the response that lists it, to under 12 MiB.
@@ -19,44 +18,35 @@ const maxPinCount = 1000
 // ErrTooManyPins means that the list of pins is full.
 var ErrTooManyPins = fmt.Errorf("%d tips are pinned, which is the limit; unpin one first", maxPinCount)
 
-func newPinFile(directory string, options Options) *listFile[Entry] {
-	return &listFile[Entry]{
-		path: filepath.Join(directory, "pins"), format: pinsFormat, files: options.files, network: options.Network,
-		appendItem: func(output []byte, pin Entry) []byte {
-			return diskformat.AppendList(diskformat.AppendValue(diskformat.AppendList(output, []byte(pin.Cursor)), pin.AppendTime), pin.Message.Bytes())
+func newPinFile(directory string, options inboxlog.Options) *listFile[inboxlog.Entry] {
+	return &listFile[inboxlog.Entry]{
+		path: filepath.Join(directory, "pins"), format: inboxlog.EntryListFormat, files: options.Files, network: options.Network,
+		appendItem: inboxlog.AppendEntry,
+		decodeItem: func(input *diskformat.Decoder, network keys.NetworkID) inboxlog.Entry {
+			return inboxlog.DecodeEntry(input, network, nil)
 		},
-		decodeItem: func(input *diskformat.Decoder, network keys.NetworkID) Entry { return decodePin(input, network, nil) },
 	}
-}
-
-// decodePin omits a Message that does not contain substring, and so its hashing.
-func decodePin(input *diskformat.Decoder, network keys.NetworkID, substring []byte) Entry {
-	pin := Entry{Cursor: string(diskformat.DecodeList[byte](input)), AppendTime: diskformat.DecodeValue[clock.Network](input)}
-	if encoded := diskformat.DecodeList[byte](input); input.Err == nil && bytes.Contains(encoded, substring) {
-		pin.Message, input.Err = message.ParseTrusted(network, encoded)
-	}
-	return pin
 }
 
 // ListPins returns the pinned entries, latest delivery first. Retention does not remove them.
-func (store *Store) ListPins() ([]Entry, error) {
+func (store *Store) ListPins() ([]inboxlog.Entry, error) {
 	items, err := store.pins.readItems()
 	return slices.DeleteFunc(items, isAmendmentCopy), err
 }
 
 // sortPins keeps the file from showing the order in which the user has pinned.
-func sortPins(items []Entry) []Entry {
-	slices.SortStableFunc(items, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(b.AppendTime, a.AppendTime), CompareCursors(b.Cursor, a.Cursor))
+func sortPins(items []inboxlog.Entry) []inboxlog.Entry {
+	slices.SortStableFunc(items, func(a, b inboxlog.Entry) int {
+		return cmp.Or(cmp.Compare(b.AppendTime, a.AppendTime), inboxlog.CompareCursors(b.Cursor, a.Cursor))
 	})
 	return items
 }
 
 // AddPin durably stores a copy of entry, which must have a Message, unless its ID is pinned already.
-func (store *Store) AddPin(entry Entry) error {
-	return store.pins.updateItems(func(items []Entry) ([]Entry, error) {
+func (store *Store) AddPin(entry inboxlog.Entry) error {
+	return store.pins.updateItems(func(items []inboxlog.Entry) ([]inboxlog.Entry, error) {
 		pins := slices.DeleteFunc(slices.Clone(items), isAmendmentCopy)
-		if FindMessageIndex(pins, entry.Message.ID()) >= 0 {
+		if inboxlog.FindMessageIndex(pins, entry.Message.ID()) >= 0 {
 			return nil, errUnchanged
 		}
 		if len(pins) >= maxPinCount {
@@ -68,10 +58,5 @@ func (store *Store) AddPin(entry Entry) error {
 
 // RemovePin durably erases the pin of id, and reports whether there was one.
 func (store *Store) RemovePin(id message.ID) (existed bool, err error) {
-	return store.pins.removeItem(func(pin Entry) bool { return !isAmendmentCopy(pin) && pin.Message.ID() == id })
-}
-
-// FindMessageIndex returns the index of the entry whose message has id, or -1.
-func FindMessageIndex(entries []Entry, id message.ID) int {
-	return slices.IndexFunc(entries, func(entry Entry) bool { return entry.Message != nil && entry.Message.ID() == id })
+	return store.pins.removeItem(func(pin inboxlog.Entry) bool { return !isAmendmentCopy(pin) && pin.Message.ID() == id })
 }

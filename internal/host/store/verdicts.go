@@ -17,6 +17,8 @@ const (
 )
 
 // verdictBlock has one bit of each field for a position.
+var verdictsFormat = diskformat.Format{Magic: "TCverdc\n", Version: 1}
+
 type verdictBlock struct{ Known, Valid uint64 }
 
 // Verdicts caches the results of the signature checks of package conversation. Its keys are the first positions of blocks.
@@ -44,20 +46,19 @@ func (verdicts Verdicts) AddVerdict(position inbox.Position, isValid bool) {
 
 // WriteVerdicts deletes the blocks of verdicts that retention has removed, and stores the others. All positions must be synced.
 func (store *Store) WriteVerdicts(verdicts Verdicts) error {
-	log := store.log
-	start, body := log.Start(), diskformat.AppendList(nil, []byte(log.formatCursor(log.SyncedEnd())))
+	start, body := store.GetStartPosition(), diskformat.AppendList(nil, []byte(store.EndCursor()))
 	maps.DeleteFunc(verdicts, func(first inbox.Position, _ verdictBlock) bool { return first+verdictBlockSize <= start })
 	for _, first := range slices.Sorted(maps.Keys(verdicts)) {
 		body = diskformat.AppendValue(diskformat.AppendValue(body, first), verdicts[first])
 	}
-	return diskio.ReplaceFile(log.files, filepath.Join(store.directory, verdictsName), diskformat.EncodeDocument(verdictsFormat, log.options.Network, body), diskio.FileMode)
+	return diskio.ReplaceFile(store.GetFiles(), filepath.Join(store.directory, verdictsName), diskformat.EncodeDocument(verdictsFormat, store.options.Network, body), diskio.FileMode)
 }
 
 // ReadVerdicts returns an empty cache if the file is unreadable, or belongs to a log that was lost or rolled back.
 func (store *Store) ReadVerdicts() Verdicts {
 	// Each step fails if the previous one has.
-	data, _ := diskio.ReadFile(store.log.files, filepath.Join(store.directory, verdictsName))
-	body, _ := diskformat.DecodeDocument(verdictsFormat, store.log.options.Network, data)
+	data, _ := diskio.ReadFile(store.GetFiles(), filepath.Join(store.directory, verdictsName))
+	body, _ := diskformat.DecodeDocument(verdictsFormat, store.options.Network, data)
 	verdicts, endCursor, err := decodeVerdicts(body)
 	if _, cursorErr := store.ResolveCursor(endCursor); err != nil || cursorErr != nil {
 		return Verdicts{}

@@ -8,10 +8,13 @@ import (
 
 	"treecast/internal/format/keys"
 	"treecast/internal/host/diskformat"
+	"treecast/internal/host/inboxlog"
 )
 
 // maxWatchCount bounds the work of counting the matches of one message.
 const maxWatchCount = 256
+
+var watchesFormat = diskformat.Format{Magic: "TCwatch\n", Version: 1}
 
 // ErrTooManyWatches means that the list of watches is full.
 var ErrTooManyWatches = fmt.Errorf("%d watches are saved, which is the limit; remove one first", maxWatchCount)
@@ -23,9 +26,9 @@ type Watch struct {
 	SeenCursor string
 }
 
-func newWatchFile(directory string, options Options) *listFile[Watch] {
+func newWatchFile(directory string, options inboxlog.Options) *listFile[Watch] {
 	return &listFile[Watch]{
-		path: filepath.Join(directory, "watches"), format: watchesFormat, files: options.files, network: options.Network,
+		path: filepath.Join(directory, "watches"), format: watchesFormat, files: options.Files, network: options.Network,
 		appendItem: func(output []byte, watch Watch) []byte {
 			return diskformat.AppendList(diskformat.AppendList(diskformat.AppendList(output, []byte(watch.Name)), []byte(watch.Query)), []byte(watch.SeenCursor))
 		},

@@ -345,3 +345,17 @@ func (files *FileSystem) FailPath(failedPath string, failed Operation, err error
 }
 
 func (*memoryFile) Preallocate(int64, int64) error { return nil }
+
+// CopyWithoutSync returns the files as a restore from a backup leaves them: in the
+// page cache only.
+func (files *FileSystem) CopyWithoutSync() *FileSystem {
+	restored := files.Clone()
+	clear(restored.Durable)
+	for _, node := range restored.Cached {
+		node.Durable = nil
+		for page := range len(node.Cached)/PageSize + 1 {
+			node.DirtyPages[page] = true
+		}
+	}
+	return restored
+}

@@ -3,6 +3,7 @@ package messagetest
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"strconv"
 
 	"treecast/internal/format/keys"
@@ -61,4 +62,17 @@ func (channel *Channel) SignVersions(hour, laterHour message.Hour, count int) (o
 		originals, renewed, last, lastRenewed = append(originals, original), append(renewed, later), original.Reference(), later.Reference()
 	}
 	return originals, renewed
+}
+
+// NewUnsigned returns a distinct message for each serial. Deriving a key for each
+// would dominate the tests' time.
+func NewUnsigned(network keys.NetworkID, serial int, hour message.Hour, payloadSize int) *message.Message {
+	encoded := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{message.FormatVersion}, uint32(hour)), 1)
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(serial))
+	encoded = append(encoded, make([]byte, len(message.Tag{})-8+payloadSize)...)
+	parsed, err := message.ParseTrusted(network, encoded)
+	if err != nil {
+		panic(err)
+	}
+	return parsed
 }

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"treecast/internal/host/store"
+	"treecast/internal/host/rosterfile"
 	"treecast/internal/host/wait"
 	"treecast/internal/testutil/outboxtest"
 )
@@ -178,7 +178,7 @@ func (node *Node) ReadOutboxContent() (content []byte) {
 		data, _ := os.ReadFile(path) // A temporary file may be gone.
 		content = append(content, data...)
 	}
-	members, err := store.MapRoster(node.Config.RosterFile, node.Config.OperatorKey)
+	members, err := rosterfile.ReadRoster(node.Config.RosterFile, node.Config.OperatorKey)
 	node.Network.CheckNoError(err)
 	decrypted, err := outboxtest.DecryptFile(members.NetworkID(), node.FindFiles("outbox")[0])
 	node.Network.CheckNoError(err)

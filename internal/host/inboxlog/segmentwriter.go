@@ -1,0 +1,99 @@
+package inboxlog
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"treecast/internal/format/chain"
+	"treecast/internal/host/diskformat"
+	"treecast/internal/host/diskio"
+)
+
+const (
+	// The segment gets its blocks for preallocatedCommitCount commits at once, which saves a third of each sync's journal.
+	preallocatedCommitCount, maxPreallocatedSize = 32, 4 << 20
+	// writeBufferSize is small enough to stay in the processor's cache.
+	writeBufferSize = 128 << 10
+)
+
+// segmentWriter holds the open files of the last segment.
+type segmentWriter struct {
+	segment        segment
+	records, index diskio.File
+	creationTime   time.Time
+	// unsyncedIndex has the last entries of the index, which neither a sync nor a note has made durable.
+	unsyncedIndex []indexEntry
+	// hasStaleIndex: a failed write may have left entries for records that the next attempt puts at other offsets.
+	hasStaleIndex bool
+	// allocatedEnd is the offset up to which blocks have been requested.
+	allocatedEnd int64
+}
+
+// truncateUnsynced frees the space of a failed write. The index comes first, because its entries prove records.
+func (writer *segmentWriter) truncateUnsynced() error {
+	if err := errors.Join(writer.index.Truncate(writer.segment.getIndexOffset(writer.segment.getEnd())), writer.index.SyncData()); err != nil {
+		return err
+	}
+	writer.allocatedEnd, writer.hasStaleIndex = 0, false
+	return writer.records.Truncate(writer.segment.Size)
+}
+
+// preallocate precedes the write of size bytes. It ignores a failure, because the write allocates what it needs.
+func (writer *segmentWriter) preallocate(size, segmentSize int64) {
+	offset := writer.segment.Size
+	if end := min(offset+min(size*preallocatedCommitCount, maxPreallocatedSize), segmentSize); size >= sectorSize && offset+size > writer.allocatedEnd && end > offset+size {
+		_, writer.allocatedEnd = writer.records.Preallocate(offset, end-offset), end
+	}
+}
+
+// syncIndexAndTrim syncs the index and frees the preallocated space, because no commit follows soon. After a
+// failure, the next commit's note has the entries, and a reader rebuilds the index.
+func (writer *segmentWriter) syncIndexAndTrim() {
+	if len(writer.unsyncedIndex) > 0 && writer.index.SyncData() == nil {
+		writer.unsyncedIndex = writer.unsyncedIndex[:0]
+	}
+	if writer.allocatedEnd > writer.segment.Size {
+		_, writer.allocatedEnd = writer.records.Truncate(writer.segment.Size), 0
+	}
+}
+
+// appendBatch writes the records and notes, syncs them, and then writes the index without a sync. It encodes them in buffer.
+func (writer *segmentWriter) appendBatch(batch []logEntry, noted []*chain.Checkpoint, buffer *[]byte) error {
+	updated := writer.segment
+	first, offset, output := updated.getEnd(), updated.Size, (*buffer)[:0]
+	if updated.Count == 0 {
+		offset, output = 0, byteOrder.AppendUint32(diskformat.AppendHeader(output, segmentFormat), updated.Seed)
+	}
+	index, notedIndexCount := make([]indexEntry, 0, len(batch)), 0
+	for _, entry := range batch {
+		if len(output)+maxRecordSize > writeBufferSize {
+			if _, err := writer.records.WriteAt(output, offset); err != nil {
+				return err
+			}
+			offset, output = updated.Size, output[:0]
+		}
+		if len(index) == len(batch)-1 {
+			for _, checkpoint := range noted {
+				output = note{kind: kindCheckpointNote, body: checkpoint.Bytes()}.appendTo(output, first, updated.Seed)
+			}
+			output, notedIndexCount = writer.appendIndexNote(output, offset+int64(len(output)))
+		}
+		start := len(output)
+		output = record{entry, updated.getEnd(), first}.appendTo(output, updated.Seed)
+		index = append(index, newIndexEntry(entry, offset+int64(start), len(output)-start))
+		updated.Count++
+		updated.AmendmentSize += entry.getAmendmentSize()
+		updated.Size, updated.LastAppendTime = offset+int64(len(output)), entry.appendTime
+	}
+	*buffer = output
+	if err := diskio.WriteAndSync(writer.records, output, offset); err != nil {
+		return err
+	}
+	if err := updated.writeIndex(writer.index, first, index); err != nil {
+		writer.hasStaleIndex = true
+		return err
+	}
+	writer.segment, writer.unsyncedIndex = updated, append(slices.Delete(writer.unsyncedIndex, 0, notedIndexCount), index...)
+	return nil
+}
