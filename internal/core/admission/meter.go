@@ -63,11 +63,12 @@ const (
 type Meter struct {
 	members *roster.Roster
 	// stride is the number of rounds between two that have trees.
-	stride int
-	cursor chainCursor
-	survey survey
-	relay  capacityMeter
-	flood  floodReporter
+	stride    int
+	cursor    chainCursor
+	survey    survey
+	relay     capacityMeter
+	flood     floodReporter
+	processor processorLimit
 
 	updatedAt clock.Local
 	// lag is how far the node was then behind its neighbors.
@@ -139,7 +140,7 @@ func (meter *Meter) IsLoaded() bool { return meter.rate >= minLoad*meter.capacit
 
 // GetLoadReport returns what this node tells those that probe it.
 func (meter *Meter) GetLoadReport() wire.LoadReport {
-	return wire.NewLoadReport(meter.relay.byteRate, meter.probability, meter.lag > backlogLag)
+	return wire.NewLoadReport(meter.processor.applyTo(meter.relay.byteRate), meter.probability, meter.lag > backlogLag)
 }
 
 // RecordLoadReport takes the reply of a uniformly sampled relay.
@@ -179,6 +180,7 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	count, seconds, decay := meter.newCount, elapsed.Seconds(), math.Exp(-elapsed.Seconds()/rateHorizon.Seconds())
 	meter.updatedAt, meter.lag, meter.newCount, meter.rate = now, lag, 0, decay*meter.rate+(1-decay)*count/seconds
 	meter.relay.update(elapsed, count*meter.meanSize, lag > limitLag && meter.IsLoaded())
+	meter.processor.update(elapsed, &meter.relay)
 	meter.updateCapacity()
 
 	meter.flood.update(meter, count, elapsed, lag)

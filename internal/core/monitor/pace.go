@@ -14,6 +14,8 @@ import (
 
 // Delays lengthen the slots, and overloaded hosts also lengthen the stride (journal/elastic-slots.md).
 const (
+	// A slot that is too short costs far more than one that is too long, so the extension is extensionFactor times the excess over guard_ms.
+	extensionFactor = 1.25
 	// The network is quiet once it has stayed below availability.BusyRate for quietDelay.
 	quietDelay = time.Minute
 	// The stride rises by 1 while the hosts are saturated, at most once in strideRiseInterval, in which the last step
@@ -26,6 +28,8 @@ const (
 type pace struct {
 	// busyAt is the last time at which the broadcast rate was high or unknown.
 	busyAt clock.Local
+	// excessCount is the level of a leaky bucket of broadcasts that drains at availability.BusyRate.
+	excessCount float64
 	// overloadStride was last raised at raisedAt, and last needed or lowered at heldAt.
 	overloadStride   int
 	raisedAt, heldAt clock.Local
@@ -55,7 +59,8 @@ func (monitor *Monitor) computeSlotExtension(now clock.Instant) time.Duration {
 	sumDelays := func(delays wire.Delays) time.Duration {
 		return delays.Transit.Duration() + delays.Scheduling.Duration()
 	}
-	return min(max(monitor.findSharedDelay(now.Local, sumDelays, guard+present)-guard, 0), schedule.MaxSlotExtension)
+	excess := monitor.findSharedDelay(now.Local, sumDelays, guard+time.Duration(float64(present)/extensionFactor)) - guard
+	return min(max(time.Duration(extensionFactor*float64(excess)), 0), schedule.MaxSlotExtension)
 }
 
 // updateStride returns the stride of the next bitmap. An alert suspends the quiet stride, at which probes would take that much longer.
@@ -73,6 +78,16 @@ func (monitor *Monitor) updateStride(now clock.Local) int {
 		return parameters.GetQuietStride()
 	}
 	return state.overloadStride
+}
+
+// recordBroadcastRate allows for the stride, whose broadcasts arrive together.
+func (monitor *Monitor) recordBroadcastRate(now clock.Instant, elapsed time.Duration) {
+	state := &monitor.pace
+	tolerated := availability.BusyRate * float64(monitor.Availability.GetStride(now.Network)-1) * monitor.schedule.RoundDuration().Seconds() / 2
+	state.excessCount = max(state.excessCount+(monitor.Availability.GetBroadcastRate()-availability.BusyRate)*elapsed.Seconds(), 0)
+	if state.excessCount > tolerated {
+		state.busyAt, state.excessCount = now.Local, 0
+	}
 }
 
 func (monitor *Monitor) isQuiet(now clock.Local) bool {

@@ -29,7 +29,7 @@ func TestSlotsAreExtendedOnlyForMoreRelaysThanTheFaultBound(t *testing.T) {
 		reported, expected time.Duration
 	}{
 		{34, time.Second, 0},
-		{37, 120 * time.Millisecond, 120 * time.Millisecond},
+		{37, 120 * time.Millisecond, 150 * time.Millisecond},
 		{memberCount, time.Second, schedule.MaxSlotExtension},
 		{0, 0, 0},
 	} {
@@ -41,9 +41,9 @@ func TestSlotsAreExtendedOnlyForMoreRelaysThanTheFaultBound(t *testing.T) {
 }
 
 func TestRestartedMonitorKeepsTheExtensionUntilRelaysReport(t *testing.T) {
-	const extension = 200 * time.Millisecond
+	const extension = 250 * time.Millisecond
 	f := newFixture(t)
-	f.reportDelays(memberCount, extension)
+	f.reportDelays(memberCount, 200*time.Millisecond)
 	f.run(3)
 	serial := f.getBitmap().Serial()
 	f.restart()
@@ -56,7 +56,7 @@ func useStrides(parameters *roster.Parameters) { parameters.QuietSkipCount = 9 }
 
 func TestStrideRisesWithTheOverloadAndFallsInSteps(t *testing.T) {
 	f := newFixtureWithRelays(t, memberCount, useStrides)
-	f.Availability.SetBroadcastRate(availability.BusyRate)
+	f.Availability.SetBroadcastRate(200)
 	f.reportDelays(34, time.Second)
 	if f.run(2); f.getBitmap().Stride() != 1 {
 		t.Errorf("the stride is %d while 34 relays are overloaded; expected 1", f.getBitmap().Stride())
@@ -86,5 +86,22 @@ func TestAlertSuspendsTheQuietStride(t *testing.T) {
 	}
 	if f.run(60); f.getBitmap().Stride() != 10 {
 		t.Errorf("the stride after the exclusions is %d; expected 10", f.getBitmap().Stride())
+	}
+}
+
+func TestBroadcastsOfOneStrideDoNotEndTheQuiet(t *testing.T) {
+	for rate, expected := range map[float64]int{2: 10, 6: 1} {
+		f := newFixtureWithRelays(t, memberCount, useStrides)
+		f.run(60)
+		for second := range 40 {
+			f.Availability.SetBroadcastRate(0)
+			if second%10 < 2 {
+				f.Availability.SetBroadcastRate(5 * rate)
+			}
+			f.run(1)
+		}
+		if f.getBitmap().Stride() != expected {
+			t.Errorf("the stride at %v broadcasts per second is %d; expected %d", rate, f.getBitmap().Stride(), expected)
+		}
 	}
 }

@@ -37,7 +37,7 @@ func TestTransitDelayFollowsTheHonestRelays(t *testing.T) {
 	for _, jitter := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond} {
 		longest := 20*time.Millisecond + jitter
 		for _, colluderError := range []time.Duration{0, time.Hour, -time.Hour} {
-			if estimate := measureTransit(t, jitter, colluderError) + pollDelay; estimate < longest*9/10 || estimate > longest*3/2 {
+			if estimate := measureTransit(t, jitter, colluderError); estimate < longest*9/10 || estimate > longest*3/2 {
 				t.Errorf("colluder error %v: the estimate is %v; expected 0.9 to 1.5 times the longest honest delay, %v", colluderError, estimate, longest)
 			}
 		}

@@ -123,6 +123,7 @@ func (member *membership) newNodeConfig(state *store.Store, noncePath string, ro
 		DirectoryStorage:    state.Directory(),
 		Outbox:              snapshot,
 		Entropy:             rand.Reader,
+		PollDelay:           activePollInterval,
 		UploadMbitPerSecond: settings.UploadMbitsPerSecond, DownloadMbitPerSecond: settings.DownloadMbitsPerSecond,
 	}
 	_, _ = rand.Read(nodeConfig.Seed[:]) // only Options.WrapCore uses it; crypto/rand.Read never fails
