@@ -129,6 +129,18 @@ func (monitor *Monitor) reviewExclusion(record *standing) {
 	monitor.recentExclusionCount++
 }
 
+// excuseCongestion undoes the losses and exclusions of the last congestionDuration, in which the slots were far too short.
+func (monitor *Monitor) excuseCongestion(now clock.Local) {
+	since := now.Add(-congestionDuration)
+	for index := range monitor.standings {
+		record := &monitor.standings[index]
+		if record.isExcluded && record.hasTerm && record.excludedAt > since {
+			record.undoExclusion()
+		}
+		monitor.cancelDisputesAfter(record, since)
+	}
+}
+
 // excuseOutage takes an offline relay. The losses since its last packet cost no party anything, and
 // an exclusion since then has no term. It must still pass probes to return.
 func (monitor *Monitor) excuseOutage(relay roster.Index) {
@@ -136,9 +148,13 @@ func (monitor *Monitor) excuseOutage(relay roster.Index) {
 	if record.isExcluded && record.excludedAt > heardAt {
 		record.term, record.cause = 0, evidence{class: anyClass}
 	}
+	monitor.cancelDisputesAfter(record, heardAt)
+}
+
+func (monitor *Monitor) cancelDisputesAfter(record *standing, start clock.Local) {
 	for own := range roleCount {
 		for _, lost := range record.histories[own].disputes {
-			if lost.lostAt > heardAt && !lost.ends[own].isCleared {
+			if lost.lostAt > start && !lost.ends[own].isCleared {
 				monitor.cancelDispute(lost)
 			}
 		}

@@ -16,6 +16,10 @@ import (
 const (
 	// A slot that is too short costs far more than one that is too long, so the extension is extensionFactor times the excess over guard_ms.
 	extensionFactor = 1.25
+	// Congestion has begun if the delays are congestionFactor times what the slots allowed a few seconds ago. Colluders
+	// can change the delays only by a factor of about 1.5. The relays report them within congestionDuration.
+	congestionFactor   = 2
+	congestionDuration = 8 * time.Second
 	// The network is quiet once it has stayed below availability.BusyRate for quietDelay.
 	quietDelay = time.Minute
 	// The stride rises by 1 while the hosts are saturated, at most once in strideRiseInterval, in which the last step
@@ -61,6 +65,11 @@ func (monitor *Monitor) computeSlotExtension(now clock.Instant) time.Duration {
 	}
 	excess := monitor.findSharedDelay(now.Local, sumDelays, guard+time.Duration(float64(present)/extensionFactor)) - guard
 	return min(max(time.Duration(extensionFactor*float64(excess)), 0), schedule.MaxSlotExtension)
+}
+
+func (monitor *Monitor) hasCongestionBegun(now clock.Network, extension time.Duration) bool {
+	guard := roster.ToDuration(monitor.Roster.Parameters.GuardMs)
+	return guard+extension >= congestionFactor*(guard+monitor.Availability.GetSlotExtension(now.Add(-availability.MinHistoryDuration)))
 }
 
 // updateStride returns the stride of the next bitmap. An alert suspends the quiet stride, at which probes would take that much longer.

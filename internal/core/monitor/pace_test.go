@@ -105,3 +105,22 @@ func TestBroadcastsOfOneStrideDoNotEndTheQuiet(t *testing.T) {
 		}
 	}
 }
+
+func TestOnsetOfCongestionLeavesOnlyDroppersExcluded(t *testing.T) {
+	f := newFixture(t)
+	f.isLost = dropAtColluders
+	f.run(40)
+	f.isLost = func(from, _ roster.Index) bool { return isColluder(from) || from < 12 }
+	if f.run(6); f.countLeftOut(0, 79) < 3 {
+		t.Fatalf("%d late relays are left out before the delays are known; expected at least 3", f.countLeftOut(0, 79))
+	}
+	f.isLost = dropAtColluders
+	f.reportDelays(memberCount, 200*time.Millisecond)
+	if f.run(2); f.countLeftOut(0, 79) != 0 || f.countLeftOut(80, 99) != 20 {
+		t.Errorf("%d honest relays and %d droppers are left out; expected 0 and 20", f.countLeftOut(0, 79), f.countLeftOut(80, 99))
+	}
+	f.isLost = func(from, _ roster.Index) bool { return isColluder(from) || from == 50 }
+	if f.run(60); f.countLeftOut(50, 50) != 1 {
+		t.Error("a relay that drops during lasting congestion is not left out")
+	}
+}
