@@ -127,8 +127,9 @@ about 30%. The machine has no hardware counters to confirm it.
 
 No function takes over 4% by itself. By package, the Go runtime takes 28% with its maps, gossip 15%, the simulator 8% and
 all cryptography 6%. The simulator's own part, with the checker, the memory log and the adversary, is about 15%. Another
-factor of two therefore needs fewer frames, offers and packets in the protocol. On 32 cores, a quarter of the time is idle;
-we did not measure where.
+factor of two therefore needs fewer frames, offers and packets in the protocol. On 32 cores, a quarter of the time is idle.
+By the shards' times among 4,000 peers, the one shard with all directories would add 7% to the wall time on 32 cores. We
+did not split it, or measure the rest.
 
 A peer holds about 500 KiB after 20 s at 200 tips/s, so 200,000 peers need about 100 GiB at that rate. The largest parts
 are the links' queues of offers (70 KiB), the pool's entries (50), the log (45) and the stored progress (50).
