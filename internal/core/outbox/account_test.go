@@ -63,20 +63,22 @@ func (f *fixture) fillChannel(gapRounds int, prepare func()) int {
 
 // Members 200 to 999 are honest, and the first 100 of order are offline.
 func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
+	budget := newMeteredFixture(t, 1000, 1000).Roster.GetChannelBudget()
+	full, slow := int(budget.MaxLength), int(budget.GetSlowLength())
 	for name, test := range map[string]struct {
 		gapRounds, swapCount, excludedCount  int
 		hasNoBitmap, hidesChurn, hasRestarts bool
 		level                                availability.AuditLevel
 		minLength, maxLength                 int
 	}{
-		"conversation":             {gapRounds: 250, swapCount: 1, minLength: 15, maxLength: 16},
-		"short outages":            {gapRounds: 250, swapCount: 100, minLength: 8, maxLength: 8},
-		"slow channel":             {gapRounds: 14_400, swapCount: 100, minLength: 8, maxLength: 8},
-		"monitor that hides churn": {gapRounds: 14_400, swapCount: 100, hidesChurn: true, minLength: 8, maxLength: 9},
-		"no bitmap":                {gapRounds: 250, hasNoBitmap: true, minLength: 8, maxLength: 8},
-		"restart before each":      {gapRounds: 250, swapCount: 1, hasRestarts: true, minLength: 8, maxLength: 8},
-		"a fifth excluded":         {gapRounds: 20, excludedCount: 200, minLength: 5, maxLength: 8},
-		"audited exclusions":       {gapRounds: 20, excludedCount: 200, level: availability.MaxAuditLevel, minLength: 15, maxLength: 16},
+		"conversation":             {gapRounds: 250, swapCount: 1, minLength: full, maxLength: full},
+		"short outages":            {gapRounds: 250, swapCount: 100, minLength: slow, maxLength: slow},
+		"slow channel":             {gapRounds: 14_400, swapCount: 100, minLength: slow, maxLength: slow},
+		"monitor that hides churn": {gapRounds: 14_400, swapCount: 100, hidesChurn: true, minLength: slow, maxLength: slow + 1},
+		"no bitmap":                {gapRounds: 250, hasNoBitmap: true, minLength: slow, maxLength: slow},
+		"restart before each":      {gapRounds: 250, swapCount: 1, hasRestarts: true, minLength: slow, maxLength: slow},
+		"a fifth excluded":         {gapRounds: 20, excludedCount: 200, minLength: full / 3, maxLength: slow},
+		"audited exclusions":       {gapRounds: 20, excludedCount: 200, level: availability.MaxAuditLevel, minLength: full, maxLength: full},
 	} {
 		f, random := newMeteredFixture(t, 1000, 1000), rand.New(rand.NewPCG(1, 2))
 		order := slices.DeleteFunc(random.Perm(1000), func(index int) bool { return index < 200 })
@@ -122,6 +124,7 @@ func TestColludersAndMembersWithoutHeartbeatsDoNotProlongAChannel(t *testing.T) 
 
 func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
 	var remainingCounts []int
+	fullCount := int(roster.NewDefaultParameters(1000).MaxChannelLength) - 1
 	for _, test := range []struct {
 		leftOutShare float64
 		roundCount   int
@@ -142,13 +145,14 @@ func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
 			t.Errorf("%+v: the unlimited channel has the receipt %+v", test, receipt)
 		}
 	}
-	if remainingCounts[0] < 14 || remainingCounts[1] > remainingCounts[0]-1 || remainingCounts[2] > 0 {
-		t.Errorf("%v broadcasts remain; expected at least 14, then fewer, and then none", remainingCounts)
+	if remainingCounts[0] < fullCount || remainingCounts[1] > remainingCounts[0]-1 || remainingCounts[2] > 0 {
+		t.Errorf("%v broadcasts remain; expected %d, then fewer, and then none", remainingCounts, fullCount)
 	}
 }
 
 func TestDeskWithLateRoundsGetsShorterChannelsInAdvance(t *testing.T) {
-	for lateShare, expected := range map[float64]int{0: 15, 0.001: 7, 0.01: 1} {
+	full := int(roster.NewDefaultParameters(1000).MaxChannelLength)
+	for lateShare, expected := range map[float64]int{0: full, 0.001: full/2 + 1, 0.01: 1} {
 		f, conditions := newMeteredFixture(t, 1000, 1000), ready
 		conditions.LateShare = lateShare
 		f.SetConditions(conditions)
@@ -167,7 +171,7 @@ func TestTipWithASecretReservesItsRepliesForGood(t *testing.T) {
 		t.Errorf("a slow channel had %d broadcasts beside its %d replies; expected %d in all", length, budget.GetReplyReserve(), budget.GetSlowLength())
 	}
 	f = newMeteredFixture(t, 1000, 1000)
-	f.submitMany(nextInChannel, 6)
+	f.submitMany(nextInChannel, int(budget.GetSlowLength())-budget.GetReplyReserve()+1)
 	f.assertRefused(withSecret, outbox.ErrInvalidSubmission)
 	f.submit("a")
 }

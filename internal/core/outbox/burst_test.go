@@ -42,6 +42,10 @@ func (f *fixture) takeBurst(conditions outbox.Conditions, maxCount int) (count i
 }
 
 func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
+	limit, growingSizes := int(roster.NewDefaultParameters(roster.MinAnonymousMemberCount).MaxBurstSize), []int{1}
+	for size := range limit + 1 {
+		growingSizes = append(growingSizes, min(size+1, limit))
+	}
 	for name, test := range map[string]struct {
 		submission outbox.Submission
 		burstSize  int
@@ -49,7 +53,7 @@ func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
 	}{
 		"no loss":           {outbox.Submission{}, 1, []int{1, 1, 1, 1, 1}},
 		"some loss":         {outbox.Submission{}, 2, []int{1, 1, 2, 2, 2}},
-		"raised burst size": {outbox.Submission{}, 9, []int{1, 1, 2, 3, 4, 5, 6, 7, 7}},
+		"raised burst size": {outbox.Submission{}, 9, growingSizes},
 		"channel":           {outbox.Submission{Channel: "a"}, 5, []int{1, 1, 2, 3}},
 		"unlimited channel": {outbox.Submission{Channel: "a", IsUnlimited: true}, 5, []int{1, 1, 2, 3}},
 	} {
@@ -67,7 +71,7 @@ func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
 }
 
 func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
-	for absentPercent, expected := range map[int][]int{10: {1, 1, 2, 3, 4}, 30: {1, 1, 2, 3, 3}, 35: {1, 1, 2, 2}} {
+	for absentPercent, expected := range map[int][]int{10: {1, 1, 2, 3, 4}, 30: {1, 1, 2, 2}, 45: {1, 1, 1, 1}} {
 		f := newMergingFixture(t)
 		findings := availability.Findings{IssuedAt: f.getTime().Network}
 		for rank := range f.Roster.RelayCount() * absentPercent / 100 {

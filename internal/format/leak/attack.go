@@ -87,7 +87,7 @@ func (attacker *Attacker) listViewShares(policy Policy) (viewShares [][]float64,
 	heldShare, hiddenShare := attacker.getParentShares(policy.StemDropCount)
 	survival, honestShare := computeSurvival(tree.Layers[tree.getStemLength():]), 0.0
 	if tree.MergeLayer != 0 {
-		honestShare = attacker.network.getLayerShares(tree.Layers[tree.MergeLayer-1].Width).honest
+		honestShare = attacker.network.getLayerShares(tree.Layers[tree.MergeLayer-1]).honest
 	}
 	linkedShares, unlinkedShares, crossedWeights := make([]float64, viewCount), make([]float64, viewCount), make([]float64, viewCount)
 	for count, allHeldShare := 1, 1.0; count <= tree.MaxCopyCount; count++ {

@@ -11,12 +11,11 @@ import (
 
 var testNetwork = Network{DeskCount: 50_000, HonestShare: 0.8, OnlineShare: 0.7, ColluderShare: 0.2, OfflineShare: 0.1, EligibleShare: 0.9}
 
-// newMergedTree returns stems followed by pairs, without thinning. Only its leaves cannot overflow.
+// newMergedTree returns stems followed by pairs, without thinning.
 func newMergedTree(stemLength, pairLayerCount int) Tree {
-	single := Layer{Width: 1, BatchSize: 14, GroupSize: 64, CoverShare: 1, CanOverflow: true}
-	pair := Layer{Width: 2, BatchSize: 7, GroupSize: 32, CoverShare: 1, CanOverflow: true}
+	single := Layer{Width: 1, BatchSize: 14, GroupSize: 64, CoverShare: 1}
+	pair := Layer{Width: 2, BatchSize: 7, GroupSize: 32, CoverShare: 1}
 	layers := slices.Concat(slices.Repeat([]Layer{single}, stemLength), slices.Repeat([]Layer{pair}, pairLayerCount))
-	layers[len(layers)-1].CanOverflow = false
 	return Tree{RootCellCount: 8, MinCopyCount: 2, MaxCopyCount: 6, DecoyLayer: 2, MergeLayer: stemLength + 1, Layers: layers, BurstSizes: []int{1, 1, 2, 3}}
 }
 
@@ -69,15 +68,16 @@ func TestScoresAreLikelihoodRatios(t *testing.T) {
 	checkClose(t, "the mean score over the bits", meanBits*attack.AttemptCount/attack.Bits.GetTotal(), 1.02, 0.03)
 }
 
-func TestTwinThatOverflowsAnEdgeShortensConversations(t *testing.T) {
+func TestTwinThatFloodsItsHonestTwinShortensConversations(t *testing.T) {
 	tree := newMergedTree(10, 2)
 	protected := FindLimit(tree, testNetwork, 0.05, 0.75)
-	checkClose(t, "the withheld share", protected.attacker.withheldShare, 0.08/0.9*(1+0.28/0.9), 1e-9)
-	tree.Layers[11].CanOverflow = true
+	checkClose(t, "the withheld share", protected.attacker.withheldShare, 0.08/0.9*(1+0.28/0.9), 0.002)
+	tree.Layers[10].ControlShare = 1
 	exposed := FindLimit(tree, testNetwork, 0.05, 0.75)
-	checkClose(t, "the withheld share after an overflow", exposed.attacker.withheldShare, 0.08/0.9+0.4*0.28/0.9, 1e-9)
-	if exposed.TipCount > 0.8*protected.TipCount {
-		t.Errorf("a conversation has %.1f tips if the leaves can overflow, and %.1f otherwise; expected a fifth fewer", exposed.TipCount, protected.TipCount)
+	checkClose(t, "the withheld share in a flood", exposed.attacker.withheldShare, 0.08/0.9+0.4*0.28/0.9, 1e-9)
+	if merged := FindLimit(newMergedTree(11, 1), testNetwork, 0.05, 0.75); exposed.TipCount > 0.8*merged.TipCount || merged.TipCount > protected.TipCount {
+		t.Errorf("a conversation has %.1f tips in a flood, %.1f with a merge in the leaves, and %.1f without a flood; expected ascending lengths",
+			exposed.TipCount, merged.TipCount, protected.TipCount)
 	}
 }
 

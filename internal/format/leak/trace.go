@@ -37,7 +37,7 @@ type tracer struct {
 func newTracer(tree Tree, network Network) tracer {
 	created := tracer{Tree: tree, network: network, minWeight: minRatioGain / network.countHonestDesks()}
 	for _, layer := range tree.Layers {
-		created.shares = append(created.shares, network.getLayerShares(layer.Width))
+		created.shares = append(created.shares, network.getLayerShares(layer))
 	}
 	return created
 }
@@ -80,7 +80,7 @@ func (walk *tracer) extend(path trace) {
 	}
 	hidden.layerCount, hidden.isHidden, hidden.isHeld = path.layerCount+1, true, false
 	walk.extend(hidden)
-	if path.isHeld || walk.canOverflowAfter(path.layerCount+1) {
+	if path.isHeld {
 		shares.mixed, shares.held = 0, shares.mixed+shares.held
 	}
 	walk.extend(walk.addColluder(path, shares.mixed, false))
@@ -90,7 +90,7 @@ func (walk *tracer) extend(path trace) {
 // addColluder returns path after a layer that has a colluder with probability share.
 func (walk *tracer) addColluder(path trace, share float64, isHeld bool) trace {
 	path.probability, path.layerCount, path.isHidden = path.probability*share, path.layerCount+1, false
-	path.isHeld = isHeld || walk.canOverflowAfter(path.layerCount)
+	path.isHeld = isHeld
 	path.canDrop = path.canDrop || path.isHeld && path.weight == 1 && walk.MergeLayer != 0 && path.layerCount >= walk.MergeLayer
 	return path
 }
@@ -171,7 +171,7 @@ func (walk *tracer) computeDropShare(isHeld bool) (dropShare float64) {
 	followedShare := 1.0
 	for layer := walk.MergeLayer; layer <= len(walk.Layers); layer++ {
 		shares := walk.shares[layer-1]
-		if isHeld || walk.canOverflowAfter(layer) {
+		if isHeld {
 			return dropShare + followedShare*(1-shares.honest)
 		}
 		dropShare, followedShare = dropShare+followedShare*shares.held, followedShare*shares.mixed

@@ -36,9 +36,9 @@ type Layer struct {
 	GroupSize float64
 	// CoverShare of the cover trees reach this layer.
 	CoverShare float64
-	// CanOverflow: the layer drops the excess cells of an edge. A colluder in the previous layer, which knows the cell's next
-	// relays, can then fill its honest twin's edges to them. That destroys the cell, or marks it by sparing one edge.
-	CanOverflow bool
+	// ControlShare is the probability that one colluder keeps the layer's honest relays from forwarding the cell, by filling their
+	// batches or their edges. It then decides alone which relays of the next layer get the cell.
+	ControlShare float64
 }
 
 // Network describes the desks and the colluders among them.
@@ -66,13 +66,14 @@ func (network Network) getMixSize(layer Layer) float64 {
 	return max(layer.BatchSize*mixedCellShare*network.OnlineShare/network.EligibleShare+0.5, 1)
 }
 
-// layerShares are the probabilities that none, some but not all, and all of a layer's working relays collude.
+// layerShares are the probabilities that a layer has no colluder, that it has one but an honest relay forwards the cell too, and that colluders control it.
 type layerShares struct{ honest, mixed, held float64 }
 
-func (network Network) getLayerShares(width int) layerShares {
-	raise := func(share float64) float64 { return math.Pow(share, float64(width)) }
+func (network Network) getLayerShares(layer Layer) layerShares {
+	raise := func(share float64) float64 { return math.Pow(share, float64(layer.Width)) }
 	colluding := min((1-raise(1-network.ColluderShare))/network.EligibleShare, 1)
 	held := min((raise(network.ColluderShare+network.OfflineShare)-raise(network.OfflineShare))/network.EligibleShare, colluding)
+	held += (colluding - held) * layer.ControlShare
 	return layerShares{1 - colluding, colluding - held, held}
 }
 
@@ -82,10 +83,6 @@ func (tree Tree) getStemLength() int {
 		return len(tree.Layers)
 	}
 	return tree.MergeLayer - 1
-}
-
-func (tree Tree) canOverflowAfter(layer int) bool {
-	return layer < len(tree.Layers) && tree.Layers[layer].CanOverflow
 }
 
 func (tree Tree) getMeanCopyCount() float64 { return float64(tree.MinCopyCount+tree.MaxCopyCount) / 2 }
@@ -101,14 +98,14 @@ func computeSurvival(layers []Layer) float64 {
 
 // computeWithheldShare returns the probability that colluders read a tip at a leaf and keep it from the honest leaves.
 func (tree Tree) computeWithheldShare(network Network) float64 {
-	// heldShare is the probability that no honest relay of the latest layer gets the cell, and colludingShare that it has a colluder.
-	heldShare, colludingShare := 0.0, 0.0
+	// heldShare is the probability that no honest relay forwards the cell. Before a merge, colluders need every copy for that.
+	heldShare := 0.0
+	for count := tree.MinCopyCount; count <= tree.MaxCopyCount && tree.MergeLayer != 0; count++ {
+		heldShare += math.Pow(network.getDrawnShare(), float64(count)) / float64(tree.MaxCopyCount-tree.MinCopyCount+1)
+	}
 	for _, layer := range tree.Layers[min(tree.getStemLength(), len(tree.Layers)-1):] {
-		shares := network.getLayerShares(layer.Width)
-		if layer.CanOverflow {
-			heldShare = colludingShare
-		}
-		heldShare, colludingShare = shares.held+shares.mixed*heldShare, 1-shares.honest
+		shares := network.getLayerShares(layer)
+		heldShare = shares.held + shares.mixed*heldShare
 	}
 	if tree.MergeLayer == 0 {
 		return math.Pow(heldShare, float64(tree.MinCopyCount))

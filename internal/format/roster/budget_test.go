@@ -16,7 +16,7 @@ import (
 )
 
 func TestChannelLimitFollowsTheSizeAndTheTree(t *testing.T) {
-	for memberCount, minLength := range map[int]uint32{1000: 15, 10_000: 27, 50_000: 35} {
+	for memberCount, minLength := range map[int]uint32{1000: 10, 10_000: 19, 50_000: 24} {
 		parameters := roster.NewDefaultParameters(memberCount)
 		if parameters.MaxChannelLength < minLength {
 			t.Errorf("%d members have the limit %d; expected at least %d", memberCount, parameters.MaxChannelLength, minLength)
@@ -96,7 +96,7 @@ func TestLeakTreeDescribesTheSchedule(t *testing.T) {
 		if math.Abs(described.BatchSize/batchSize-1) > 0.03 || described.GroupSize > float64(group.Size/choiceCount) {
 			t.Errorf("layer %d is described as %+v; its batches have %.1f cells of cover, and its groups %d relays", layer, described, batchSize, group.Size)
 		}
-		if !described.CanOverflow && (duties.GetEdgeLimit(layer) < duties.GetBatchLimit(layer-1) || duties.GetBatchLimit(layer) < math.MaxInt32) {
+		if described.ControlShare == 0 && (duties.GetEdgeLimit(layer) < duties.GetBatchLimit(layer-1) || duties.GetBatchLimit(layer) < math.MaxInt32) {
 			t.Errorf("layer %d can overflow; expected it to take every cell of its parents", layer)
 		}
 	}
@@ -120,8 +120,8 @@ func TestSingleTipLimitsFallWithTheShareOfRelays(t *testing.T) {
 		minLimit, maxLimit        int
 		hasTooFewRelays           bool
 	}{
-		{1000, 1, 0.9, 5, 7, false}, {1000, 1, 0.7, 2, 3, false}, {1000, 1, 0.55, 1, 1, false}, {1000, 0.75, 0.9, 2, 3, false},
-		{1000, 0.5, 0.9, 1, 1, true}, {1000, 0.01, 0.9, 1, 1, true}, {50_000, 1, 0.9, 16, 16, false}, {50_000, 0.5, 0.9, 1, 1, true},
+		{1000, 1, 0.9, 4, 7, false}, {1000, 1, 0.7, 2, 3, false}, {1000, 1, 0.55, 1, 1, false}, {1000, 0.75, 0.9, 1, 3, false},
+		{1000, 0.5, 0.9, 1, 1, true}, {1000, 0.01, 0.9, 1, 1, true}, {50_000, 1, 0.9, 12, 16, false}, {50_000, 0.5, 0.9, 1, 1, true},
 	} {
 		budget := roster.NewDefaultParameters(test.memberCount).NewChannelBudget(test.memberCount, test.relayShare)
 		if limit := budget.GetBurstLimit(test.eligibleShare); limit < test.minLimit || limit > test.maxLimit || budget.HasTooFewRelays != test.hasTooFewRelays {

@@ -24,7 +24,7 @@ func TestCheckAnonymityAcceptsDefaultsAndNamesEachFlaw(t *testing.T) {
 		{"leak budget permits", func(p *parameters) { p.MaxChannelLength = 250 }},
 		{"leak budget permits", func(p *parameters) { p.MergeLayer = 0 }},
 		{"leak budget permits", func(p *parameters) { p.MergeLayer = 4 }},
-		{"leak budget permits", func(p *parameters) { p.MergeLayer-- }},
+		{"leak budget permits", func(p *parameters) { p.MergeLayer -= 2 }},
 		{"leak budget permits", func(p *parameters) { p.MaxCopyCount = 2 }},
 		{"leak budget permits", func(p *parameters) { p.ThinningLayer = 3 }},
 		{"leak budget permits", func(p *parameters) { p.BatchSize = 4 }},

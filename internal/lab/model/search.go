@@ -19,7 +19,7 @@ const (
 	maxLeafCount        = 4
 	maxCompleteWidth    = 256
 	minMergedLayerCount = 9
-	maxPairLayerCount   = 3
+	maxPairLayerCount   = 2
 	// minCopyCount is the fewest copies with which under 1% of the attempts lose all.
 	minCopyCount      = 2
 	maxQuietSkipCount = 15
@@ -72,7 +72,7 @@ func listMerges(parameters roster.Parameters) []roster.Parameters {
 	}
 	variants := []roster.Parameters{parameters}
 	parameters.MinCopyCount = minCopyCount
-	for pairLayerCount := uint32(2); pairLayerCount <= min(maxPairLayerCount, layerCount) && parameters.Fanout[0] >= searchedRootCellCounts[0]; pairLayerCount++ {
+	for pairLayerCount := uint32(1); pairLayerCount <= min(maxPairLayerCount, layerCount) && parameters.Fanout[0] >= searchedRootCellCounts[0]; pairLayerCount++ {
 		parameters.MergeLayer = layerCount + 1 - pairLayerCount
 		for _, parameters.MaxCopyCount = range searchedMaxCopyCounts {
 			for _, parameters.ThinningLayer = range searchedThinningLayers {
