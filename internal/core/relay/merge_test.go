@@ -45,8 +45,12 @@ type pairNetwork struct {
 }
 
 func newPairNetwork(t *testing.T) *pairNetwork {
+	return newNetworkWithFanout(t, shape.Fanout{5, 1, 1, 1, 1, 1})
+}
+
+func newNetworkWithFanout(t *testing.T, fanout shape.Fanout) *pairNetwork {
 	network := &pairNetwork{Network: rostertest.NewNetwork(t, pairMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.Fanout, parameters.MergeLayer, parameters.MinCopyCount, parameters.MaxCopyCount = shape.Fanout{5, 1, 1, 1, 1, 1}, pairMergeLayer, 2, 4
+		parameters.Fanout, parameters.MergeLayer, parameters.MinCopyCount, parameters.MaxCopyCount = fanout, pairMergeLayer, 2, 4
 		parameters.RoundMs, parameters.SlotMs, parameters.GuardMs = 700, 100, 50
 	})}
 	members := network.Roster
@@ -103,6 +107,15 @@ func TestCopiesLeaveAmongDecoysAndEachLeafReleasesOnce(t *testing.T) {
 	}
 	if counts := slices.Sorted(maps.Keys(copyCounts)); !slices.Equal(counts, []int{2, 3, 4}) {
 		t.Errorf("the trees had %v copies; expected 2, 3 and 4", counts)
+	}
+}
+
+func TestCopiesCanMergeInTheLeaves(t *testing.T) {
+	network := newNetworkWithFanout(t, shape.Fanout{5, 1, 1, 1})
+	for index := range 5 {
+		if network.sendTip(strconv.Itoa(index)); network.cellCounts[pairMergeLayer] < 4 || network.releaseCount != 2 {
+			t.Fatalf("the leaves got %d cells and released %d; expected at least 4, and 2", network.cellCounts[pairMergeLayer], network.releaseCount)
+		}
 	}
 }
 

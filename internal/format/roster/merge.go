@@ -10,8 +10,8 @@ import (
 
 // A tree with a merge_layer has this shape:
 //
-//	layer    1  2 | 3 ...      | merge_layer ... leaves
-//	copies   separate stems     -> pair => pair => pair      =>: each twin sends to both twins
+//	layer    1  2 | 3 ...      | merge_layer, and any later layers
+//	copies   separate stems     -> pair => pair              =>: each twin sends to both twins
 //	decoys   end in layer 2
 //
 // A random number of its fanout[0] root cells are copies, and the others are decoys. From merge_layer on,
@@ -22,8 +22,7 @@ const (
 	DecoyLayer = 2
 	// PairSize is the number of twins in a pair.
 	PairSize = 2
-	// maxArrivalFactor times batch_size bounds the cells that a relay receives. It gives a leaf about 20
-	// distinct cells, which it needs to estimate the network's load.
+	// maxArrivalFactor times batch_size bounds the cells that a relay receives. It sets the pool of the leaves, which send none.
 	maxArrivalFactor = 3
 	// maxRootCellCount bounds the first hops that one member can flood.
 	maxRootCellCount = 16

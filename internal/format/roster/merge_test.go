@@ -9,7 +9,7 @@ import (
 
 func newTreeWithDecoys() roster.Parameters {
 	parameters := roster.NewDefaultParameters(50_000)
-	parameters.Fanout[0] = 8
+	parameters.Fanout[0], parameters.MergeLayer = 8, 11
 	return parameters
 }
 
