@@ -16,7 +16,7 @@ import (
 )
 
 func TestChannelLimitFollowsTheSizeAndTheTree(t *testing.T) {
-	for memberCount, minLength := range map[int]uint32{1000: 10, 10_000: 19, 50_000: 24} {
+	for memberCount, minLength := range map[int]uint32{1000: 12, 10_000: 22, 50_000: 31} {
 		parameters := roster.NewDefaultParameters(memberCount)
 		if parameters.MaxChannelLength < minLength {
 			t.Errorf("%d members have the limit %d; expected at least %d", memberCount, parameters.MaxChannelLength, minLength)

@@ -24,7 +24,7 @@ func TestCheckAnonymityAcceptsDefaultsAndNamesEachFlaw(t *testing.T) {
 		{"leak budget permits", func(p *parameters) { p.MaxChannelLength = 250 }},
 		{"leak budget permits", func(p *parameters) { p.MergeLayer = 0 }},
 		{"leak budget permits", func(p *parameters) { p.MergeLayer = 4 }},
-		{"leak budget permits", func(p *parameters) { p.MergeLayer -= 2 }},
+		{"leak budget permits", func(p *parameters) { p.MergeLayer-- }},
 		{"leak budget permits", func(p *parameters) { p.MaxCopyCount = 2 }},
 		{"leak budget permits", func(p *parameters) { p.ThinningLayer = 3 }},
 		{"leak budget permits", func(p *parameters) { p.BatchSize = 4 }},
@@ -37,7 +37,7 @@ func TestCheckAnonymityAcceptsDefaultsAndNamesEachFlaw(t *testing.T) {
 		{"cover traffic", func(p *parameters) { p.RoundMs, p.ThinningLayer = 50, 0 }},
 		{"slot_ms is", func(p *parameters) { p.BatchSize *= 4 }},
 		{"min_pool_size is 2", func(p *parameters) { p.MinPoolSize = 2 }},
-		{"", func(p *parameters) { p.ThinningLayer, p.QuietSkipCount, p.RoundMs = 0, 7, 1400 }},
+		{"", func(p *parameters) { p.ThinningLayer, p.QuietSkipCount, p.RoundMs = 6, 7, 1400 }},
 	} {
 		edited := roster.NewDefaultParameters(50_000)
 		_ = edited.Override(func() error {
