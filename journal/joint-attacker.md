@@ -43,12 +43,12 @@ That check found a mistake. The first version divided by the group's *honest* re
 also ignored that a cell's own batch is larger than the mean. The two corrections added 4% to the lengths. The test had first demanded agreement
 within 40%, a guess. It now demands that the model is an upper bound within a factor of 2.
 
-## The shape
+## The shape, first version
 
 A review had found that one colluding twin can drop or mark a cell, by overflowing its honest twin's edge to the next pair. It proposed five
 pair layers. But with marks, an honest pair after a colluder hides nothing, so more pairs hardly help. These lengths are from before the two corrections, for b = 8:
 
-| Stem + pair layers | Every layer can overflow | All but the leaves | None, which no rule achieves |
+| Stem + pair layers | Every layer's edges can overflow | All but the leaves' | None |
 |---|---|---|---|
 | 8 + 3 | 12 / 9 | 14 / 10 | 21 / 15 |
 | 9 + 2 | 17 / 9 | 26 / 14 | 26 / 14 |
@@ -58,7 +58,7 @@ pair layers. But with marks, an honest pair after a colluder hides nothing, so m
 | 10 + 4 | 27 / 11 | 31 / 13 | 42 / 17 |
 
 Leaves forward no cells, so they can take every cell that a parent may have mixed. With two pair layers, no edge after the merge can then overflow.
-That rule gains half at no cost in latency. Cutting uniformly in a middle layer would remove only the marks, and let colluding parents destroy most honest cells.
+That rule seemed to gain half at no cost in latency, but see below. Cutting uniformly in a middle layer would remove only the marks, and let colluding parents destroy most honest cells.
 
 Each change alone, from 10 + 2 with b = 8, batches of 14, 2 to 6 copies and thinning from layer 5:
 
@@ -74,8 +74,50 @@ Each change alone, from 10 + 2 with b = 8, batches of 14, 2 to 6 copies and thin
 | Groups of 32, 128 | −5, +2% | −1, 0% | |
 | A single merge relay before two pairs, in 12 layers | −3% | −8% | 0.4% more retries, which decide the p99 |
 
-The default has b = 9 for **36** tips, and under 2,000 desks b = 10 and later thinning for **15**. The aim of 45 is missed. Half of the bits are the copy count at
-a merge that is linked to a leaf, which no depth of the stems lowers. It takes 11 stem layers and b = 12 to reach 45, for 0.14 s and a sixth more cells.
+With b = 9, and under 2,000 desks b = 10 and later thinning, that gave 36 / 15. It was the default from commit fcc81e2a on.
+
+## A wrong guess: the twin still has power
+
+Edges were the wrong thing to look at. The honest twin's own *batch* is cut to 29 cells, and it has 128 parents. Colluders need not know a cell's path: they send
+their own cells through honest parents to every pair that has one colluder. Sampling with the schedule's real limits gave this share of cut cells, for two copies:
+
+| Colluders' cells per honest parent | 0 | 2 | 5 | 10 | 20 |
+|---|---|---|---|---|---|
+| Among 50,000 desks | 6% | 42% | 66% | 84% | 88% |
+| Among 1,000 | 26% | 51% | 69% | 83% | 90% |
+
+The colluding twin forwards the cut cells, so nobody loses a tip. But it can omit one leaf to signal the count, or withhold a tip. Competing marks do not
+blur that signal, because all of them mean the same count. The attack has not been simulated. The budget now gives a colluder control of 90% of such layers.
+
+| Option | Lengths | Why not |
+|---|---|---|
+| 10 + 2, with that charge | 25 / 10 | |
+| The same, and the leaves exchange the tip before they release it | 29 / 11 | A further slot |
+| Charge only while relays report floods | 36 / 15, or 25 / 10 | A new report and a threshold, which colluders can set off for free |
+| **11 + 1: the copies merge in the leaves** | **31 / 12** | Chosen. It has the same layers and cells, and no twin that forwards. |
+
+A leaf then mixes 10 distinct cells instead of 20, and without a monitor 6.6% of the attempts arrive instead of 8.5%.
+
+## What stands in the way of 35 / 15
+
+**Both targets are missed.** Two thirds of the bits are the copy count, which a colluding leaf sees in 40% of the attempts. No depth lowers that.
+
+| From 11 + 1, with b = 9 (10 among 1,000) | Lengths | Price |
+|---|---|---|
+| b = 12 | 35 / 13 | At equal bytes, rounds of 1,060 ms: the p99 rises from 4.0 to 4.4 s |
+| b = 16, thinning from layer 6 | 40 / 14 | 47% more cells |
+| 12 stem layers | 33 / 12 | 0.14 s |
+| 1 to 8 copies, with few at both ends | 35 / 13 | 0.3% more retries, and 8 stems to build |
+| The retry decision at a random time, if that removes three quarters of its evidence | 33 / 13 | Not measured |
+| The last two together | 37 / 14 | |
+
+The p99 is the main number, and a shorter channel is as safe as a longer one, so the default keeps b = 9. Copies that branch within their stems would
+multiply the count by a random factor without further root cells. That is the best untried idea.
+
+## Retries pay for the count
+
+The account used to charge a retry only for traces, which was 1% of a tip among 1,000 desks. But an attempt that is withheld, shed or repeated has still
+shown its count to the leaves. A retry now pays for that too, times the measured probability that it arrives.
 
 ## A sliding window instead
 
@@ -105,7 +147,7 @@ thus have permitted 45 tips. It now lowers the length, unless the roster also ha
 
 ## The model beside the simulator
 
-Each is one simulated run of seed 1. The model takes the run's time of gossip.
+Each is one simulated run of seed 1, with 10 + 2 layers. The model takes the run's time of gossip.
 
 | Case | Figure | Model | Simulated |
 |---|---|---|---|
@@ -117,7 +159,7 @@ Each is one simulated run of seed 1. The model takes the run's time of gossip.
 | | p50, p99 | 32 s, over 120 s | 24, 183 s |
 | `quiet`, 1,000 desks | p99 | 11.9 s | 11.7 s |
 
-The model's p99 at the peak is a round above its median, because 2 to 3% of the tips wait behind their desk's previous one. Its queue is
+The p99 of these sizes is a round above the median, because 2 to 3% of the tips wait behind their desk's previous one. The model's queue is
 stationary, which overstates the wait when a load of 10 s overloads the busiest desks.
 
 ## Networks under 1,000 desks
@@ -126,20 +168,20 @@ These are for the default tree of 1,000 desks, whose cover is not thinned under 
 
 | Desks | Conversation, slow | Single tip named after 1, 4, 7 attempts | Conversation with 30% left out | Mbit/s at full pace, quiet |
 |---|---|---|---|---|
-| 50 | None | 5.2, 9.2, 13% | None | 3.8, 0.46 |
-| 100 | 2, 2 | 2.8, 5.3, 7.7% | 1 | 3.8, 0.46 |
-| 150 | 4, 3 | 2.0, 3.8, 5.7% | 2 | 3.8, 0.46 |
-| 250 | 7, 4 | 1.3, 2.6, 3.9% | 3 | 3.8, 0.46 |
-| 500 | 11, 6 | 0.7, 1.5, 2.4% | 5 | 3.7, 0.45 |
+| 50 | None | 5.4, 9.7, 14% | None | 3.7, 0.45 |
+| 100 | 2, 2 | 3.0, 5.7, 8.5% | 1 | 3.7, 0.45 |
+| 150 | 3, 3 | 2.0, 4.5, 7.2% | 1 | 3.7, 0.45 |
+| 250 | 5, 4 | 1.3, 3.1, 5.1% | 3 | 3.7, 0.45 |
+| 500 | 9, 6 | 0.8, 1.9, 3.2% | 5 | 3.6, 0.44 |
 
-The tree needs no change: b = 16 adds 16% at 250 desks, and `min_pool_size` changes nothing. P4 can hold from **150** desks with bursts of one attempt, and from **250**
-with the bursts 1, 1, 2, 3. Among 100, four attempts exceed it. These rules must change first:
+The tree needs no change: with 10 + 2 layers, b = 16 added 16% at 250 desks, and `min_pool_size` changed nothing. P4 can hold from **150** desks with bursts of one attempt, and from **250**
+with bursts of two, which `ComputeBurstLimit` already derives. Among 100, four attempts exceed it. These rules must change first:
 
-- **The budget's unit.** It has 2.3 bits among 250 desks, so one outage (3 bits) or two late checkpoints end a channel. That is right, but makes most channels short.
+- **The budget's unit.** It has 2.4 bits among 250 desks, so one outage (3 bits) or two late checkpoints end a channel. That is right, but makes most channels short.
 - **The deferral** hides a tip among about 72 returning desks, which takes 29 hours among 250. It needs a cap, and such tips must leave the promise.
-- **A sender must be able to draw itself.** Avoiding that reveals 0.01 bits among 1,000 desks and 0.04 among 250, a third of the other evidence.
+- **A sender must be able to draw itself.** Avoiding that reveals 0.01 bits among 1,000 desks and 0.04 among 250, over a quarter of the other evidence.
 - **The busiest desk** sends 3.7% of the peak's tips among 250 desks, and 6% among 100. Guessing it alone nearly uses the 5%.
 - **[Rare retries](bugs/rare-retries-are-named.md)** stay within 5% among 250 desks only if 2% of the attempts fail anyway.
-- **Without a monitor,** 8% of the attempts arrive, against 39% of today's small tree. A small network usually has one directory, so its loss matters more.
-- **The pools overlap.** A round has about 4 duties per desk, and the deep pools have 24 to 140 relays, so their share of colluders varies. The model takes layers
+- **Without a monitor,** 7% of the attempts arrive, against 39% of today's small tree. A small network usually has one directory, so its loss matters more.
+- **The pools overlap.** A round has about 4 duties per desk, and the deep pools have 48 to 140 relays, so their share of colluders varies. The model takes layers
   to be independent, so simulate before promising.

@@ -42,12 +42,12 @@ func drawTree() *chart {
 		}
 		addPath("copy", palette[0], points...)
 		for twin := range roster.PairSize {
-			addPath("copy", palette[0], points[len(points)-1], getTwin(mergeLayer, twin))
+			addPath("pair", palette[1], points[len(points)-1], getTwin(mergeLayer, twin))
 		}
 	}
 	for layer := mergeLayer; layer < layerCount; layer++ {
 		for edge := range roster.PairSize * roster.PairSize {
-			addPath("merged cell", palette[1], getTwin(layer, edge/roster.PairSize), getTwin(layer+1, edge%roster.PairSize))
+			addPath("pair", palette[1], getTwin(layer, edge/roster.PairSize), getTwin(layer+1, edge%roster.PairSize))
 		}
 	}
 	layers := make([]float64, layerCount+1)

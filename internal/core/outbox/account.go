@@ -61,7 +61,7 @@ func (outbox *Outbox) chargeAttempt(sent *entry, offer relay.Offer) {
 		return
 	}
 	cost := outbox.Roster.GetChannelBudget().GetCost(outbox.conditions.Bitmap.AuditLevel().Credit(offer.EligibleShare), outbox.conditions.LateShare)
-	bits := cost.RetryBits
+	bits := cost.RetryBits + outbox.conditions.ArrivalProbability*cost.ArrivalBits
 	if sent.prepaidBits != 0 { // A corrupt monitor can leave out more of this round's pools than of all relays.
 		bits, sent.prepaidBits = cost.FirstBits-sent.prepaidBits, 0
 	}
@@ -75,10 +75,10 @@ func (outbox *Outbox) chargeAttempt(sent *entry, offer relay.Offer) {
 
 // chargeUnstoredAttempts follows a crash, which loses what was charged since the last write. A channel has one tree per round.
 func (outbox *Outbox) chargeUnstoredAttempts() {
-	isCharged := map[message.Tag]bool{}
+	isCharged, cost := map[message.Tag]bool{}, outbox.Roster.GetChannelBudget().PromisedCost
 	for _, e := range outbox.entries {
 		if tag := e.Receipt.Tag; !e.isFinal() && e.Search.Result != SearchListed && !isCharged[tag] {
-			outbox.chargeChannel(tag, outbox.Roster.GetChannelBudget().PromisedCost.RetryBits)
+			outbox.chargeChannel(tag, cost.RetryBits+cost.ArrivalBits)
 			isCharged[tag] = true
 		}
 	}

@@ -128,7 +128,7 @@ func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
 	for _, test := range []struct {
 		leftOutShare float64
 		roundCount   int
-	}{{0.1, 1}, {0.4, 1}, {0.4, 150}} {
+	}{{0.1, 1}, {0.4, 1}, {0.4, 300}} {
 		f := newMeteredFixture(t, 1000, 1000)
 		f.leftOutShare = test.leftOutShare
 		sent := f.submit("a")
@@ -147,6 +147,25 @@ func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
 	}
 	if remainingCounts[0] < fullCount || remainingCounts[1] > remainingCounts[0]-1 || remainingCounts[2] > 0 {
 		t.Errorf("%v broadcasts remain; expected %d, then fewer, and then none", remainingCounts, fullCount)
+	}
+}
+
+// A colluding leaf counts the copies of each attempt that reaches it, whether or not the tip is then released.
+func TestRetryThatProbablyReachesTheLeavesCostsMostOfATip(t *testing.T) {
+	for arrivalProbability, maxShare := range map[float64]float64{1: 1, 0.1: 0.2} {
+		f, conditions := newMeteredFixture(t, 1000, 1000), ready
+		conditions.ArrivalProbability = arrivalProbability
+		f.SetConditions(conditions)
+		sent := f.submit("a")
+		f.runUntil(2)
+		firstBits := f.stored.Channels[0].SpentBits
+		for len(f.attemptRounds[sent.ID()]) < 2 {
+			f.runUntil(f.round + 1)
+		}
+		f.runUntil(f.round + 1)
+		if share := float64(f.stored.Channels[0].SpentBits-firstBits) / f.Roster.GetChannelBudget().PromisedCost.MeanBits; share > maxShare || share < 0.6*arrivalProbability {
+			t.Errorf("a retry that arrives with probability %v costs %.2f of a tip; expected %.2f to %v", arrivalProbability, share, 0.6*arrivalProbability, maxShare)
+		}
 	}
 }
 

@@ -43,15 +43,20 @@ type ChannelBudget struct {
 type Cost struct {
 	// FirstBits pays for the broadcast with one attempt, and RetryBits for each further attempt.
 	FirstBits, RetryBits float64
+	// ArrivalBits is added to RetryBits if that attempt reaches the leaves.
+	ArrivalBits float64
 	// MeanBits includes the retries that the best dropping policy forces.
 	MeanBits float64
 }
 
-// newCost divides evidenceBits among the tips of limit. Colluders can follow the cells of every attempt, but the other evidence is bounded for each tip.
+// newCost divides evidenceBits among the tips of limit. Colluders can follow the cells of every attempt, and count the copies
+// of each that arrives. Failures reveal the less the more there are, so a tip pays for those once.
 func newCost(limit leak.Limit, evidenceBits float64) Cost {
-	meanBits, bits := evidenceBits/limit.TipCount, limit.Bits
-	retryBits := meanBits * (bits.Chains + bits.Traces) / bits.GetTotal() / limit.Attack.AttemptCount
-	return Cost{FirstBits: meanBits - retryBits*(limit.Attack.AttemptCount-1), RetryBits: retryBits, MeanBits: meanBits}
+	cost, bits := Cost{MeanBits: evidenceBits / limit.TipCount}, limit.Bits
+	factor := cost.MeanBits / bits.GetTotal() / limit.Attack.AttemptCount
+	cost.RetryBits, cost.ArrivalBits = factor*(bits.Chains+bits.Traces), factor*(bits.Links+bits.Deadlines)
+	cost.FirstBits = cost.MeanBits - (cost.RetryBits+cost.ArrivalBits)*(limit.Attack.AttemptCount-1)
+	return cost
 }
 
 // NewChannelBudget returns the budget among memberCount members, of which relayShare relay. It takes about 20 ms.
@@ -107,10 +112,11 @@ func (channels *ChannelBudget) GetCost(eligibleShare, lateShare float64) Cost {
 	// The cost is convex, so its chords are upper bounds.
 	index, weight := getStep(eligibleShare)
 	previous, next, lateBits := channels.costs[index-1], channels.costs[index], channels.lateBits*lateShare
-	interpolate := func(previousBits, nextBits float64) float64 {
-		return nextBits + weight*(previousBits-nextBits) + lateBits
+	interpolate := func(previousBits, nextBits float64) float64 { return nextBits + weight*(previousBits-nextBits) }
+	return Cost{
+		FirstBits: interpolate(previous.FirstBits, next.FirstBits) + lateBits, RetryBits: interpolate(previous.RetryBits, next.RetryBits) + lateBits,
+		ArrivalBits: interpolate(previous.ArrivalBits, next.ArrivalBits), MeanBits: interpolate(previous.MeanBits, next.MeanBits) + lateBits,
 	}
-	return Cost{interpolate(previous.FirstBits, next.FirstBits), interpolate(previous.RetryBits, next.RetryBits), interpolate(previous.MeanBits, next.MeanBits)}
 }
 
 // GetBurstLimit returns the most attempts in a burst of a single tip, and at least 1. It follows from the roster and

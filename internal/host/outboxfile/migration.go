@@ -60,7 +60,7 @@ func decodeEarlierFile(options Options) (stored storedOutbox, err error) {
 }
 
 // chargeWindows corrects the account of an earlier release, which scored traces apart from drops. Among 50,000 members,
-// it charged each broadcast about 0.15 bits too little, and an unmetered broadcast costs 0.38 (journal/joint-attacker.md).
+// it charged each broadcast about 0.15 bits too little, and an unmetered broadcast costs 0.4 (journal/joint-attacker.md).
 func chargeWindows(channel *outbox.Channel) {
 	if meteredCount := int(channel.Last.Sequence) - int(channel.UnmeteredCount); meteredCount > 0 && !channel.IsUnlimited {
 		channel.UnmeteredCount = uint16(min(int(channel.UnmeteredCount)+meteredCount/2, math.MaxUint16))

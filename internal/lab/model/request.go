@@ -110,7 +110,7 @@ var constraints = []constraint{
 		}},
 	{"conversation-p99-s", func(request *Request) *float64 { return &request.MaxConversationP99Seconds },
 		func(request Request, design Design) bool {
-			return request.MaxConversationP99Seconds == 0 ||
+			return request.MaxConversationP99Seconds == 0 || design.Parameters.MergeLayer == 0 ||
 				newLatencyModel(design, TrafficConversation, true).computeTail(request.MaxConversationP99Seconds) <= 0.01
 		}},
 	{"p99-unfiltered-s", func(request *Request) *float64 { return &request.MaxUnfilteredP99Seconds },
