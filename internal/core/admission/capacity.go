@@ -15,6 +15,9 @@ const (
 	// Even if cells fill the uplink, minTipShare of it is reported, so that a few tips pass.
 	minTipShare = 0.05
 
+	// The uplink is full while new tips take fullShare of what the rest leaves, with the time constant rateHorizon.
+	fullShare = 0.93
+
 	// A lag beyond limitLag counts as a limit once it has lasted for minBacklogDuration. After a stall of the links, the backlog drains sooner.
 	limitLag           = 1500 * time.Millisecond
 	minBacklogDuration = 6 * time.Second
@@ -29,6 +32,7 @@ type capacityMeter struct {
 	byteRate float64
 	// The shares of the uplink are moving averages. arrivedShare is what one copy of each tip would take.
 	controlShare, tipShare, arrivedShare float64
+	recentTipShare                       float64
 	controlDuration, busyDuration        time.Duration
 
 	// A slow processor, loss or too high an upload_mbit_s shows only as a lasting backlog. measuredLimit is the byte rate
@@ -47,6 +51,7 @@ func (meter *capacityMeter) update(elapsed time.Duration, arrivedSize float64, h
 	uplinkRate := meter.uplink.GetByteRate()
 	addSample(&meter.controlShare, controlSeconds, capacityHorizon)
 	addSample(&meter.tipShare, busySeconds-controlSeconds, capacityHorizon)
+	addSample(&meter.recentTipShare, busySeconds-controlSeconds, rateHorizon)
 	addSample(&meter.arrivedShare, arrivedSize/uplinkRate, capacityHorizon)
 	addSample(&meter.arrivedRate, arrivedSize, rateHorizon)
 
@@ -57,6 +62,10 @@ func (meter *capacityMeter) update(elapsed time.Duration, arrivedSize float64, h
 	} else if meter.measuredLimit > 0 {
 		meter.byteRate = max(meter.measuredLimit, minLoad*min(meter.byteRate, maxLimitFloorRate))
 	}
+}
+
+func (meter *capacityMeter) isFull() bool {
+	return meter.recentTipShare > fullShare*max(1-meter.controlShare, minTipShare)
 }
 
 // maxLimitFloorRate is 20 Mbit/s. A backlog lowers the estimate to no less than minLoad of that, or of a slower uplink's own.

@@ -39,7 +39,7 @@ const (
 	// After a saturation the estimate of the demand is kept for the feedback lag and lagMargin, in which few tips arrive.
 	// Shed tips and full queues at the senders make it too low, so the probability resumes with at most holdFactor of its earlier value.
 	holdFactor = 0.5
-	lagMargin  = 2 * time.Second
+	lagMargin  = time.Second
 	// The probability can at most double in each minDoublingDuration.
 	minDoublingDuration = time.Second
 	// maxSubmissionsPerTree is the highest demand that the probability follows.
@@ -53,7 +53,7 @@ const (
 	// Leaves release at most maxMeteredStride rounds of their limit at once, however many rounds had no trees.
 	maxMeteredStride = 3
 
-	// A node has a backlog if it is backlogLag behind its neighbors. The usual lag is under 1 s.
+	// A node has a backlog if its uplink is full, or it is backlogLag behind its neighbors. The usual lag is under 1 s.
 	backlogLag = 2500 * time.Millisecond
 	// A delay at under minLoad of the capacity has another cause than the load.
 	minLoad = 1.0 / 16
@@ -140,7 +140,7 @@ func (meter *Meter) IsLoaded() bool { return meter.rate >= minLoad*meter.capacit
 
 // GetLoadReport returns what this node tells those that probe it.
 func (meter *Meter) GetLoadReport() wire.LoadReport {
-	return wire.NewLoadReport(meter.processor.applyTo(meter.relay.byteRate), meter.probability, meter.lag > backlogLag)
+	return wire.NewLoadReport(meter.processor.applyTo(meter.relay.byteRate), meter.probability, meter.lag > backlogLag || meter.relay.isFull())
 }
 
 // RecordLoadReport takes the reply of a uniformly sampled relay.
@@ -246,7 +246,7 @@ func (meter *Meter) measureExcess(count float64, elapsed time.Duration) (hasExce
 		meter.fullDuration = 0
 	}
 	isAtCeiling := meter.excessCount > toleratedCount-roundCount/2 && meter.fullDuration.Seconds() > onsetRoundCount*roundSeconds
-	isCredible := meter.honestShare*meter.rate >= meter.capacity/2 && (meter.lag > maxUsualLag || meter.holdDuration > 0)
+	isCredible := meter.honestShare*meter.rate >= meter.capacity/2 && (meter.lag > maxUsualLag || meter.relay.isFull() || meter.holdDuration > 0)
 	return meter.excessCount > toleratedCount, isAtCeiling || isCredible && meter.survey.hasBacklog()
 }
 

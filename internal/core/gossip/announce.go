@@ -123,7 +123,7 @@ func (gossip *Gossip) announce(now clock.Local, neighbor *link) {
 // dialer skips what the acceptor has offered. The acceptor skips nothing, so that the dialer can audit it.
 func (gossip *Gossip) addOffers(now clock.Local, neighbor *link) bool {
 	a := &neighbor.announcer
-	if !gossip.hasOffersFor(a) || len(neighbor.pushes.queued) > 0 { // An offer ahead of its push would cause a duplicate.
+	if !gossip.hasOffersFor(a) || len(neighbor.pushes.queued) > 0 || gossip.hasRequestBacklog() { // An offer ahead of its push would cause a duplicate.
 		return false
 	}
 	entries, previousCount := gossip.Inbox.ListEntries(a.lastSerial), len(a.unsettled)

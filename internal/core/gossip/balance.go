@@ -20,6 +20,8 @@ const (
 	maxRequestDelay   = time.Second
 	minDelayedLoad    = 0.6
 	referenceLoadRank = 2
+	// The load changes too slowly for the burst of one round. So a node offers nothing while the waiting requests take over maxRequestBacklog.
+	maxRequestBacklog = 40 * time.Millisecond
 )
 
 // loadMeter has the loads of the uplinks as of the last sweep, as shares of their rates.
@@ -57,4 +59,22 @@ func (neighbor *link) getLoad() float64 { return float64(neighbor.status.UplinkL
 // getRequestDelay returns how long the offers of neighbor are left to other links.
 func (gossip *Gossip) getRequestDelay(neighbor *link) time.Duration {
 	return time.Duration(max(neighbor.getLoad()-gossip.loads.reference, 0) / (1 - minDelayedLoad) * float64(maxRequestDelay))
+}
+
+// hasRequestBacklog reports whether further requests would only wait, while other nodes may have the messages by then. It omits
+// the requests that wait for their own link, so that no neighbor can stop the offers to the others.
+func (gossip *Gossip) hasRequestBacklog() bool {
+	if gossip.nextServeAt == clock.Never {
+		return false
+	}
+	size := 0
+	for _, neighbor := range gossip.links {
+		for index, queued := range neighbor.server.requests {
+			if neighbor.isBlocked || queued.entry == nil || float64(index+1) > neighbor.server.liveAllowance {
+				break
+			}
+			size += int(queued.entry.PayloadSize)
+		}
+	}
+	return gossip.Uplink.GetDuration(size) > maxRequestBacklog
 }

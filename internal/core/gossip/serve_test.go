@@ -1,11 +1,11 @@
 package gossip
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"treecast/internal/core/counter"
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/message"
 	"treecast/internal/format/wire"
@@ -62,25 +62,40 @@ func TestBlockedLinkGetsNoBodiesUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
-// The thin peer has each message first, so all others would request it there.
 func TestOffersOfALoadedUplinkAreLeftToOtherLinks(t *testing.T) {
 	n := newNetwork(t)
-	thin := n.peers[0]
-	thin.Uplink = uplink.NewBudget(1)
-	timeoutCount := uint64(0)
-	for round := range 30 {
-		if round == 10 {
-			timeoutCount = n.countEvents(counter.RequestTimedOut)
+	loaded, servedCount := n.peers[0], 0
+	loaded.editFrame = func(frame *wire.Frame) {
+		if servedCount += len(frame.Bodies); frame.Status != nil {
+			frame.Status.UplinkLoad = math.MaxUint8
 		}
-		messages := n.signLargest(20)
-		n.release(thin, messages...)
-		n.run(200 * time.Millisecond)
-		n.release(n.peers[1+round%4], messages...)
-		n.run(200 * time.Millisecond)
 	}
+	n.isChainStopped = true
+	n.release(n.peers[1], n.signSingles(1)...)
 	n.run(2 * time.Second)
-	n.assertLogEnds(n.peers, 600)
-	if count := n.countEvents(counter.RequestTimedOut) - timeoutCount; count > 10 {
-		t.Errorf("%d requests timed out after the first 4 s; expected at most 10", count)
+	messages := n.signSingles(20)
+	n.release(loaded, messages...)
+	n.run(200 * time.Millisecond)
+	n.release(n.peers[1], messages...)
+	if n.run(2 * time.Second); servedCount > 0 {
+		t.Errorf("the loaded peer has served %d bodies that another had 200 ms later", servedCount)
 	}
+	n.release(loaded, n.signSingles(1)...)
+	n.run(2 * time.Second)
+	n.assertLogEnds(n.peers, 22)
+}
+
+func TestNodeOffersNothingWhileRequestsWaitForItsUplink(t *testing.T) {
+	n := newNetwork(t)
+	thin, offerCount := n.peers[0], 0
+	thin.Uplink = uplink.NewBudget(2)
+	n.release(thin, n.signLargest(40)...)
+	n.run(announceInterval / 2)
+	thin.editFrame = func(frame *wire.Frame) { offerCount += len(frame.Offers) }
+	n.release(thin, n.signSingles(1)...)
+	if n.run(announceInterval + announceTickInterval); offerCount > 0 {
+		t.Errorf("%d offers have passed the waiting requests", offerCount)
+	}
+	n.run(5 * time.Second)
+	n.assertLogEnds(n.peers, 41)
 }

@@ -18,13 +18,13 @@ const Version = 4
 
 // Limits on one Frame. ParseFrame enforces them.
 const (
-	MaxFrameSize = 576 << 10
+	MaxFrameSize = 608 << 10
 	// OfferWindow bounds Offers, and also how far they may run ahead of the receiver's Status.SettledCount.
 	OfferWindow = 4096
 	// MaxRequestCount bounds Bodies, and the unanswered Requests with each value of IsHistory.
 	MaxRequestCount = 48
 	// MaxPushCount bounds Pushes.
-	MaxPushCount = 8
+	MaxPushCount = 16
 	// MaxCheckpointCount bounds the checkpoints of one CheckpointReply.
 	MaxCheckpointCount = 64
 	// MaxDirectoryMessageSize bounds DirectoryMessage.

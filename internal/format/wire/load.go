@@ -27,7 +27,7 @@ type LoadReport struct {
 	ByteRate Attenuation
 	// Probability is the share of submissions that it admits.
 	Probability Attenuation
-	// HasBacklog: new tips wait for seconds on most of its links.
+	// HasBacklog: new tips fill its uplink, or wait for seconds on most of its links.
 	HasBacklog bool
 }
 
