@@ -38,6 +38,7 @@ From reading:
 
 ## From random schedules
 
+- At 6f477c0a, the kept schedule `epoch-after-an-unsigned-height.toml` ended with a tip from before a stop of 60 hours still in one peer's pool. Nothing was lost or late. Later commits take another path and pass, and it is not traced.
 - Seeds 95000104 and 95000328 break P5 by answers 42 and 46 s after the last fault, also at 7aed05ae. Both have clocks that differ by seconds, and pass without that, so [the slow agreement of clocks](bugs/spread-clocks-delay-cold-start.md) is the probable cause. Neither is traced.
 - Seed 94000173 answers one tip 31 s after the last fault, after a burst on uplinks of 3 Mbit/s. It resembles [the known stall](bugs/saturated-uplinks-stall-the-chain.md), and is not traced.
 - Seed 91000400 awaits a deferral of hours under flooding colluders, and its process was killed on a machine with 32 GiB. Its live heap grew steadily, probably with the simulated logs.
