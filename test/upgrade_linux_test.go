@@ -236,13 +236,18 @@ func (host *host) storeTip(text string, flags ...string) {
 
 // waitForParameters waits until the operator has published expected, and every desk has that roster in force.
 func waitForParameters(operator *host, desks []*host, expected roster.Parameters) {
+	waitForRoster(operator, desks, fmt.Sprintf("%+v", expected), func(parameters roster.Parameters) bool { return reflect.DeepEqual(parameters, expected) })
+}
+
+// waitForRoster waits until desks use a roster whose parameters are expected.
+func waitForRoster(operator *host, desks []*host, description string, isExpected func(roster.Parameters) bool) {
 	t := operator.t
 	settings, err := config.Load(filepath.Join(operator.home, ".treecast-operator", "directory", "node.toml"))
 	checkNoError(t, err)
 	var published *roster.Roster
-	waitUntil(operator.ctx, t, fmt.Sprintf("the roster has %+v", expected), func() bool {
+	waitUntil(operator.ctx, t, "the roster has "+description, func() bool {
 		published, err = rosterfile.ReadRoster(settings.RosterFile, settings.OperatorKey)
-		return err == nil && reflect.DeepEqual(published.Parameters, expected)
+		return err == nil && isExpected(published.Parameters)
 	})
 	for _, desk := range desks {
 		desk.waitForStatus("has the new roster", func(status client.Status) bool {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"treecast/client"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/inboxlog"
 )
 
@@ -67,6 +68,12 @@ func checkChainUpgrade(t *testing.T, segment *segment, isOperatorFirst bool) {
 		desk.waitUntilWorking(1 + len(desks))
 	}
 	operator.waitForOutput("Published epoch", "operator", "directories", "appoint", relays[0].port, relays[1].port, "directory", relays[2].port)
+	if !isOperatorFirst {
+		// The upgraded desks then start from a roster with the windows of a large network, and the operator from such overrides.
+		operator.run("treecast", "operator", "set", "fanout=1,1,1,1,1,1,1,1,1,3,1", "merge_layer=8", "merge_window=8", "min_copy_count=2", "window_skip_percent=5",
+			"thinning_layer=4", "batch_size=20", "round_ms=550", "first_slot_ms=500", "slot_ms=200", "branch_slot_ms=60", "guard_ms=110")
+		waitForRoster(operator, desks, "rounds of 550 ms", func(parameters roster.Parameters) bool { return parameters.RoundMs == 550 })
+	}
 	var tips []string
 	sendTip := func(desk *host, text string, flags ...string) {
 		tips = append(tips, text)

@@ -8,7 +8,7 @@
 
 **When it happens.** Every roster of an operator has the operator's node, and any quorum of the directories elects a monitor. So colluders must begin to drop while no quorum runs, when no tip is accepted either.
 
-**Offline relays do the same among six.** In `churn-without-a-monitor.toml`, 1 of the seeds 1 to 64 leaves a tip pending for over 20 minutes, both at 3a421ae9 and at 7a8d8afc.
-With a monitor, or without offline peers, all 64 runs end within 215 s. The retries' backoff is the likely reason for the length, and was not traced.
+**With [one-round trees](../one-round-trees.md)** the p99 is still over 2 minutes, because a stem has eleven relays. Among six relays, `churn-without-a-monitor.toml` left a tip
+pending for over 20 minutes with 1 of 64 seeds. With three stems and pairs, none of 256 seeds does, and it is now an ordinary schedule.
 
-Expected failures: `TestDroppersDelayNoTipWithoutAMonitor` and that open schedule.
+Expected failure: `TestDroppersDelayNoTipWithoutAMonitor`.

@@ -14,9 +14,12 @@ func (g *generator) writeTree() (isThinned bool) {
 		return false
 	}
 	fanout := choose(g, shape.Fanout{3, 1, 1, 1, 1}, shape.Fanout{4, 1, 1, 1, 2}, shape.Fanout{4, 1, 1, 1, 1, 1})
-	maxCopyCount := 1 + g.random.IntN(fanout[0])
+	maxCopyCount, mergeLayer := 1+g.random.IntN(fanout[0]), 4+g.random.IntN(fanout.LayerCount()-4)
+	if fanout[fanout.LayerCount()-1] == 1 && g.sampleChance(0.7) {
+		mergeLayer = fanout.LayerCount()
+	}
 	g.writeKey("fanout", fanout)
-	g.writeKey("merge_layer", 4+g.random.IntN(fanout.LayerCount()-4))
+	g.writeKey("merge_layer", mergeLayer)
 	g.writeKey("min_copy_count", 1+g.random.IntN(maxCopyCount))
 	g.writeKey("max_copy_count", maxCopyCount)
 	g.writeKey("max_burst_size", 6)

@@ -6,7 +6,7 @@ import (
 	"treecast/internal/testutil/scenariotest"
 )
 
-// A window reaches the leaves once, so they must not allow for a burst of several trees per tip.
+// A tree with a merge reaches the leaves once, so they must not allow for a burst of several trees per tip.
 func TestLeavesLimitACrowdOfWindows(t *testing.T) {
 	t.Parallel()
 	const maxPromptCount = 35 // The capacity is 20 tips a second.
@@ -25,6 +25,6 @@ func TestLeavesLimitACrowdOfWindows(t *testing.T) {
 		}
 	}
 	if t.Logf("%d prompt tips", promptCount); len(report.StoredBroadcasts) < 100 || promptCount > maxPromptCount {
-		t.Errorf("%d of %d tips were released in their first window; expected at most %d", promptCount, len(report.StoredBroadcasts), maxPromptCount)
+		t.Errorf("%d of %d tips were released in their first tree; expected at most %d", promptCount, len(report.StoredBroadcasts), maxPromptCount)
 	}
 }
