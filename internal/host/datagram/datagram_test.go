@@ -210,10 +210,9 @@ func TestSealRefusesInvalidInput(t *testing.T) {
 	}
 }
 
-func TestKeyCacheCollisionsKeepKeysApart(t *testing.T) {
+func TestKeyCacheKeepsKeysApart(t *testing.T) {
 	network := newNetwork(t, 4, 1)
 	opener := newOpener(network, 0)
-	opener.keys.entries = opener.keys.entries[:1]
 	for _, sender := range []roster.Index{0, 1, 2, 1} {
 		if from, packet, err := opener.Open(startTime, sourceRoute, sealPacket(t, newSealer(network, sender), newPacket(25))[0]); from != sender || packet == nil {
 			t.Errorf("got sender %d, error %v; expected a packet from %d", from, err, sender)

@@ -12,28 +12,19 @@ import (
 	"treecast/internal/format/roster"
 )
 
-// maxCachedPeerCount bounds the key cache at 2.3 MB. A roster up to this size
-// costs one X25519 operation per peer for the life of the process.
-const maxCachedPeerCount = 1 << 16
-
 const keyPurpose = "treecast datagram key"
 
 // pairKey is the key of both directions between two members. The associated data has the sender, so no datagram can be reflected.
 type pairKey [chacha20poly1305.KeySize]byte
 
-// keyCache derives pairKeys and keeps them in a direct-mapped table without
-// pointers.
+// keyCache derives each pairKey at its first use, and keeps it for the life of the process.
 type keyCache struct {
 	network keys.NetworkID
 	private keys.TransportPrivate
 	public  keys.TransportPublic
 	members *roster.Roster
-	entries []keyCacheEntry
-}
-
-type keyCacheEntry struct {
-	peerPlusOne roster.Index // 0 in an empty entry
-	key         pairKey
+	// entries is indexed by member. The zero value is not derived yet.
+	entries []pairKey
 }
 
 func newKeyCache(members *roster.Roster, self roster.Index, private keys.TransportPrivate) *keyCache {
@@ -42,16 +33,16 @@ func newKeyCache(members *roster.Roster, self roster.Index, private keys.Transpo
 		members: members,
 		private: private,
 		public:  members.Member(self).Keys.Transport,
-		entries: make([]keyCacheEntry, min(members.MemberCount(), maxCachedPeerCount)),
+		entries: make([]pairKey, members.MemberCount()),
 	}
 }
 
 // setRoster keeps the entries of the members that are still active with the same key.
 func (cache *keyCache) setRoster(members *roster.Roster) {
-	entries := make([]keyCacheEntry, min(members.MemberCount(), maxCachedPeerCount))
-	for _, entry := range cache.entries {
-		if peer := entry.peerPlusOne - 1; members.IsActive(peer) && members.Member(peer).Keys.Transport == cache.members.Member(peer).Keys.Transport {
-			entries[int(peer)%len(entries)] = entry
+	entries := make([]pairKey, members.MemberCount())
+	for index, key := range cache.entries {
+		if peer := roster.Index(index); key != (pairKey{}) && members.IsActive(peer) && members.Member(peer).Keys.Transport == cache.members.Member(peer).Keys.Transport {
+			entries[peer] = key
 		}
 	}
 	cache.members, cache.entries = members, entries
@@ -62,15 +53,15 @@ func (cache *keyCache) getCipher(peer roster.Index) (cipher.AEAD, error) {
 	if !cache.members.IsActive(peer) {
 		return nil, ErrUnknownMember
 	}
-	entry := &cache.entries[uint32(peer)%uint32(len(cache.entries))]
-	if entry.peerPlusOne != peer+1 {
+	key := &cache.entries[peer]
+	if *key == (pairKey{}) {
 		derived, err := cache.deriveKey(cache.members.Member(peer).Keys.Transport)
 		if err != nil {
 			return nil, err
 		}
-		*entry = keyCacheEntry{peerPlusOne: peer + 1, key: pairKey(derived)}
+		*key = pairKey(derived)
 	}
-	return chacha20poly1305.New(entry.key[:])
+	return chacha20poly1305.New(key[:])
 }
 
 func (cache *keyCache) deriveKey(peer keys.TransportPublic) ([]byte, error) {
