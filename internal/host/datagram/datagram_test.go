@@ -185,10 +185,33 @@ func TestForeignDatagramsAreRejected(t *testing.T) {
 		"reflected":      {1, reflected, ErrAuthentication},
 		"other version":  {0, make([]byte, 100), ErrVersion},
 		"too short":      {0, make([]byte, Overhead), ErrMalformed},
-		"too long":       {0, make([]byte, MaxSize+1), ErrMalformed},
+		"too long":       {0, make([]byte, MaxJumboSize+1), ErrMalformed},
 	} {
 		if _, _, err := newOpener(network, test.receiver).Open(startTime, sourceRoute, test.datagram); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v; expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestWholePacketIsDeliveredOnce(t *testing.T) {
+	network := newNetwork(t, 4, 1)
+	sealer, opener := newSealer(network, 1), newOpener(network, 0)
+	for _, size := range []int{1, maxFragmentSize, maxFragmentSize + 1, cellSize, MaxJumboSize - Overhead} {
+		sealed, err := sealer.SealWhole(0, newPacket(size))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if packets := openAll(t, opener, startTime, [][]byte{sealed, sealed}); len(packets) != 1 || !bytes.Equal(packets[0], newPacket(size)) {
+			t.Errorf("size %d: got %d packets; expected the original once", size, len(packets))
+		}
+	}
+	if _, err := sealer.SealWhole(0, newPacket(MaxJumboSize-Overhead+1)); err == nil {
+		t.Error("a datagram above MaxJumboSize was sealed")
+	}
+	for _, sizeField := range []int{repairRequestSize, cellSize - 1, cellSize + 1} {
+		sealed, _ := sealer.sealFragments(0, newPacket(cellSize), sizeField, getWholeLayout(cellSize))
+		if _, _, err := opener.Open(startTime, sourceRoute, sealed); !errors.Is(err, ErrMalformed) {
+			t.Errorf("the packet size %d for %d bytes gave %v; expected %v", sizeField, cellSize, err, ErrMalformed)
 		}
 	}
 }

@@ -14,10 +14,14 @@ import "treecast/internal/format/wire"
 
 // Sizes in bytes.
 const (
-	// PathMTU bounds every IP packet. It is the least that IPv6 allows, and fits tunnels.
+	// PathMTU bounds every IP packet that may pass a router. It is the least that IPv6 allows, and fits tunnels.
 	PathMTU = 1280
-	// MaxSize is the largest UDP payload that fits PathMTU over IPv6.
-	MaxSize = PathMTU - 40 - 8
+	// IPOverhead is the size of the IPv6 and UDP headers.
+	IPOverhead = 40 + 8
+	// MaxSize is the largest UDP payload that fits PathMTU.
+	MaxSize = PathMTU - IPOverhead
+	// MaxJumboSize is the largest UDP payload of Sealer.SealWhole. It holds a cell of the default trees.
+	MaxJumboSize = 8 << 10
 	// Overhead is the part of each datagram that is not its fragment.
 	Overhead = headerSize + lengthSize + tagSize
 
@@ -45,7 +49,7 @@ type Layout struct {
 // wire.MaxPacketSize. A packet that fits one datagram gets no parity.
 func GetLayout(packetSize, parityFragments int) Layout {
 	if packetSize <= maxFragmentSize {
-		return Layout{DataCount: 1, DatagramSize: Overhead + packetSize}
+		return getWholeLayout(packetSize)
 	}
 	dataCount := (packetSize + maxFragmentSize - 1) / maxFragmentSize
 	return Layout{
@@ -53,6 +57,10 @@ func GetLayout(packetSize, parityFragments int) Layout {
 		ParityCount:  parityFragments,
 		DatagramSize: Overhead + (packetSize+dataCount-1)/dataCount,
 	}
+}
+
+func getWholeLayout(packetSize int) Layout {
+	return Layout{DataCount: 1, DatagramSize: Overhead + packetSize}
 }
 
 // DatagramCount returns the number of datagrams sent, parity included.

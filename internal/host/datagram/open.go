@@ -23,7 +23,7 @@ type Opener struct {
 // the datagram is invalid. now must not decrease between calls. A repair request
 // for the packet would take route.
 func (opener *Opener) Open(now time.Time, route Route, datagram []byte) (from roster.Index, packet []byte, err error) {
-	if len(datagram) <= Overhead || len(datagram) > MaxSize {
+	if len(datagram) <= Overhead || len(datagram) > MaxJumboSize {
 		return 0, nil, ErrMalformed
 	}
 	if datagram[0] != wire.Version {
@@ -48,11 +48,14 @@ func (opener *Opener) Open(now time.Time, route Route, datagram []byte) (from ro
 		index:      int(datagram[indexOffset]),
 		data:       plaintext[lengthSize:],
 	}
-	if received.packetSize == repairRequestSize {
+	if received.packetSize == repairRequestSize && len(datagram) <= MaxSize {
 		opener.reassembler.delivered.add(key)
 		return 0, nil, opener.sealer.sent.handleRequest(key.sender, received.data)
 	}
 	layout := GetLayout(received.packetSize, opener.parityFragments)
+	if len(datagram) > MaxSize {
+		layout = getWholeLayout(received.packetSize)
+	}
 	if layout.DataCount == 1 && len(datagram) == MaxSize &&
 		len(bytes.TrimRight(received.data, "\x00")) <= received.packetSize {
 		received.data = received.data[:received.packetSize] // the rest is SealPadded's padding

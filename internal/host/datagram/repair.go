@@ -125,7 +125,7 @@ func (opener *Opener) SendRepairs(now time.Time, send func(Repair)) (maxWait tim
 			}
 		}
 		for range RepairRequestCount {
-			if datagram, _, err := opener.sealer.sealFragments(entry.key.sender, request, repairRequestSize); err == nil {
+			if datagram, err := opener.sealer.sealFragments(entry.key.sender, request, repairRequestSize, getWholeLayout(len(request))); err == nil {
 				send(Repair{To: entry.key.sender, Route: entry.route, Datagram: datagram})
 			}
 		}

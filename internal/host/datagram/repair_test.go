@@ -46,7 +46,8 @@ func TestRepairRequestsAreBounded(t *testing.T) {
 	network := newNetwork(t, 4, 1)
 	parent := newOpener(network, 1)
 	countResent := func(from roster.Index, sent [][]byte, indexes ...byte) int {
-		request, _, _ := newSealer(network, from).sealFragments(1, append(bytes.Clone(sent[0][nonceOffset:indexOffset]), indexes...), repairRequestSize)
+		content := append(bytes.Clone(sent[0][nonceOffset:indexOffset]), indexes...)
+		request, _ := newSealer(network, from).sealFragments(1, content, repairRequestSize, getWholeLayout(len(content)))
 		_, _, _ = parent.Open(startTime, sourceRoute, request)
 		resent, _ := takeRepairs(parent, startTime)
 		return len(resent)

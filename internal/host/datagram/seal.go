@@ -33,7 +33,8 @@ func (sealer *Sealer) Seal(to roster.Index, packet []byte) (datagrams []byte, la
 	if !isValidPacketSize(len(packet)) {
 		return nil, layout, fmt.Errorf("packet has %d bytes; expected 1 to %d", len(packet), wire.MaxPacketSize)
 	}
-	if datagrams, layout, err = sealer.sealFragments(to, packet, len(packet)); err == nil && layout.DataCount > 1 {
+	layout = GetLayout(len(packet), sealer.parityFragments)
+	if datagrams, err = sealer.sealFragments(to, packet, len(packet), layout); err == nil && layout.DataCount > 1 {
 		sealer.sent.add(to, datagrams, layout)
 		sealer.buffer = nil
 	}
@@ -46,19 +47,25 @@ func (sealer *Sealer) SealPadded(to roster.Index, packet []byte) ([]byte, error)
 		return nil, fmt.Errorf("packet has %d bytes; expected 1 to %d", len(packet), maxFragmentSize)
 	}
 	padded := make([]byte, maxFragmentSize)
-	datagram, _, err := sealer.sealFragments(to, padded, copy(padded, packet))
-	return datagram, err
+	return sealer.sealFragments(to, padded, copy(padded, packet), getWholeLayout(len(padded)))
+}
+
+// SealWhole returns a single datagram, for a path whose MTU allows that. It has neither parity nor repair, and is valid as Seal's are.
+func (sealer *Sealer) SealWhole(to roster.Index, packet []byte) ([]byte, error) {
+	if len(packet) < 1 || len(packet) > MaxJumboSize-Overhead {
+		return nil, fmt.Errorf("packet has %d bytes; expected 1 to %d", len(packet), MaxJumboSize-Overhead)
+	}
+	return sealer.sealFragments(to, packet, len(packet), getWholeLayout(len(packet)))
 }
 
 // sealFragments writes sizeField in place of the packet size.
-func (sealer *Sealer) sealFragments(to roster.Index, packet []byte, sizeField int) (datagrams []byte, layout Layout, err error) {
+func (sealer *Sealer) sealFragments(to roster.Index, packet []byte, sizeField int, layout Layout) (datagrams []byte, err error) {
 	aead, err := sealer.keys.getCipher(to)
 	if err != nil {
-		return nil, layout, err
+		return nil, err
 	}
-	layout = GetLayout(len(packet), sealer.parityFragments)
 	if datagrams, err = sealer.splitPacket(packet, layout); err != nil {
-		return nil, layout, err
+		return nil, err
 	}
 
 	var header [headerSize]byte
@@ -71,7 +78,7 @@ func (sealer *Sealer) sealFragments(to roster.Index, packet []byte, sizeField in
 		aead.Seal(plaintext[:0], datagram[nonceOffset:headerSize], plaintext, datagram[:nonceOffset])
 		header[indexOffset]++
 	}
-	return datagrams, layout, nil
+	return datagrams, nil
 }
 
 // splitPacket returns the buffer of all datagrams with only their fragments set.

@@ -109,12 +109,21 @@ func (socket *packetSocket) close() {
 func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
 	socket.encoded = wire.AppendPacket(socket.encoded[:0], packet)
 	route := socket.findRoute(to)
-	datagrams, layout, err := socket.sealer.Seal(to, socket.encoded)
+	datagrams, datagramSize, err := socket.sealEncoded(to, route.Remote.Addr())
 	if err != nil || !route.Remote.IsValid() {
 		socket.counters.add(PacketsDroppedUnroutable, 1)
 		return
 	}
-	socket.writeDatagrams(datagrams, layout.DatagramSize, route)
+	socket.writeDatagrams(datagrams, datagramSize, route)
+}
+
+func (socket *packetSocket) sealEncoded(to roster.Index, ip netip.Addr) (datagrams []byte, datagramSize int, err error) {
+	if getJumboSubnets().fitsOneDatagram(ip, len(socket.encoded)) {
+		datagrams, err = socket.sealer.SealWhole(to, socket.encoded)
+		return datagrams, len(datagrams), err
+	}
+	datagrams, layout, err := socket.sealer.Seal(to, socket.encoded)
+	return datagrams, layout.DatagramSize, err
 }
 
 func (socket *packetSocket) writeDatagrams(datagrams []byte, datagramSize int, route datagram.Route) {

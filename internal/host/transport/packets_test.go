@@ -34,6 +34,22 @@ func TestPacketsRoundTripOnce(t *testing.T) {
 	waitForCount(t, receiver, DatagramBytesReceived, sender.GetCounts()[DatagramBytesSent])
 }
 
+func TestUnsplitCellArrives(t *testing.T) {
+	network, cell := newNetwork(t), newCell(1, 500)
+	receiver := startPeer(t, newConfig(network, 0))
+	sealer, _ := datagram.NewEndpoint(network.Roster, 1, network.Keys[1].Transport)
+	sealed, err := sealer.SealWhole(0, wire.AppendPacket(nil, cell))
+	if err == nil {
+		_, err = dialRaw(t, "udp", network.Roster.Member(0).Address).Write(sealed)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := receiveEvent(t, receiver.received); !reflect.DeepEqual(got, receivedPacket{1, cell}) {
+		t.Errorf("a cell of %d bytes arrived as %d bytes from %d", cell.Size(), got.packet.Size(), got.from)
+	}
+}
+
 func TestPlainSocketSeesSeparateDatagrams(t *testing.T) {
 	network := newNetwork(t)
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(network.Roster.Member(0).Address))

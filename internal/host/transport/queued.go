@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"treecast/internal/host/datagram"
@@ -15,9 +16,10 @@ import (
 // a goroutine and a bounded queue per direction.
 
 const (
-	queuedDatagramCount = 4096
+	// The queue holds a monitor's heartbeats during its longest tick.
+	queuedDatagramCount, maxQueuedDatagramBytes = 8192, 6 << 20
 	// maxQueuedDatagramSize exceeds every valid size, so that truncation is detected.
-	maxQueuedDatagramSize = 1500
+	maxQueuedDatagramSize = datagram.MaxJumboSize + 1
 	queuedChunkSize       = 32 << 10
 	queuedChunkCount      = 8
 )
@@ -26,10 +28,12 @@ const (
 type queuedDatagramReader struct {
 	connection *net.UDPConn
 	reads      chan datagramRead
+	// byteCount is the size of the datagrams in reads.
+	byteCount atomic.Int64
 }
 
 func newQueuedDatagramReader(connection *net.UDPConn) *queuedDatagramReader {
-	reader := &queuedDatagramReader{connection, make(chan datagramRead, queuedDatagramCount)}
+	reader := &queuedDatagramReader{connection: connection, reads: make(chan datagramRead, queuedDatagramCount)}
 	go reader.fillQueue()
 	return reader
 }
@@ -49,8 +53,9 @@ func (reader *queuedDatagramReader) fillQueue() {
 			continue
 		}
 		_, local := parseControl(control[:controlSize])
-		reader.reads <- datagramRead{
-			datagrams: bytes.Clone(buffer[:min(size, maxQueuedDatagramSize)]), route: datagram.Route{Local: local, Remote: source},
+		if size = min(size, maxQueuedDatagramSize); reader.byteCount.Load() < maxQueuedDatagramBytes {
+			reader.byteCount.Add(int64(size))
+			reader.reads <- datagramRead{datagrams: bytes.Clone(buffer[:size]), route: datagram.Route{Local: local, Remote: source}}
 		}
 	}
 }
@@ -58,6 +63,7 @@ func (reader *queuedDatagramReader) fillQueue() {
 func (reader *queuedDatagramReader) readDatagrams() (read datagramRead, exists bool) {
 	select {
 	case read, exists = <-reader.reads:
+		reader.byteCount.Add(-int64(len(read.datagrams)))
 	default:
 	}
 	return read, exists

@@ -4,8 +4,6 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -48,35 +46,8 @@ func NewDialer(timeout time.Duration) *net.Dialer {
 // configureTCP runs before the handshake, which announces the segment size to the other
 // end. One end that supports the option therefore limits both directions.
 func configureTCP(network, address string, raw syscall.RawConn) error {
-	if parsed, _ := netip.ParseAddrPort(address); parsed.Addr().IsLoopback() || getJumboSubnets().contains(parsed.Addr()) {
+	if parsed, _ := netip.ParseAddrPort(address); parsed.Addr().IsLoopback() || getJumboSubnets().findMTU(parsed.Addr()) > 0 {
 		return nil
 	}
 	return raw.Control(func(socket uintptr) { limitSegmentSize(socket, network) })
-}
-
-const ethernetMTU = 1500
-
-// jumboSubnets are those of the interfaces whose MTU exceeds ethernetMTU. No router lies on a path within
-// one, and MaxSegmentSize would multiply its packets (journal/host-capacity.md).
-type jumboSubnets []netip.Prefix
-
-var getJumboSubnets = sync.OnceValue(func() jumboSubnets {
-	devices, _ := net.Interfaces() // Without them, every connection keeps the limit.
-	return listJumboSubnets(devices)
-})
-
-func listJumboSubnets(devices []net.Interface) (subnets jumboSubnets) {
-	for _, device := range devices {
-		addresses, _ := device.Addrs()
-		for _, address := range addresses {
-			if subnet, err := netip.ParsePrefix(address.String()); err == nil && device.MTU > ethernetMTU {
-				subnets = append(subnets, subnet)
-			}
-		}
-	}
-	return subnets
-}
-
-func (subnets jumboSubnets) contains(ip netip.Addr) bool {
-	return slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
 }

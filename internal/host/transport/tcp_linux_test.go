@@ -14,7 +14,7 @@ func TestOnlyTheSubnetOfAJumboInterfaceHasNoSegmentLimit(t *testing.T) {
 	}
 	for _, device.MTU = range []int{1500, 9000} {
 		subnets := listJumboSubnets([]net.Interface{*device})
-		if subnets.contains(netip.MustParseAddr("127.1.2.3")) != (device.MTU == 9000) || subnets.contains(netip.MustParseAddr("192.0.2.1")) {
+		if (subnets.findMTU(netip.MustParseAddr("127.1.2.3")) == device.MTU) != (device.MTU == 9000) || subnets.findMTU(netip.MustParseAddr("192.0.2.1")) != 0 {
 			t.Errorf("MTU %d gave the subnets %v", device.MTU, subnets)
 		}
 	}
@@ -23,7 +23,7 @@ func TestOnlyTheSubnetOfAJumboInterfaceHasNoSegmentLimit(t *testing.T) {
 func TestListenerAtAPublicAddressKeepsTheSegmentLimitOnAJumboInterface(t *testing.T) {
 	original := getJumboSubnets
 	defer func() { getJumboSubnets = original }()
-	getJumboSubnets = func() jumboSubnets { return jumboSubnets{netip.MustParsePrefix("0.0.0.0/0")} }
+	getJumboSubnets = func() jumboSubnets { return jumboSubnets{{netip.MustParsePrefix("0.0.0.0/0"), 9000}} }
 	for advertised, isLimited := range map[string]bool{"192.0.2.1:1": true, "10.0.0.1:1": false} {
 		listener, err := listenTCPAs(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"), netip.MustParseAddrPort(advertised))
 		if err != nil {
