@@ -17,6 +17,8 @@ func TuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(ProcessorCount)
 	}
+	// A node runs in short bursts with a cold TLB, whose misses are slow in a virtual machine.
+	RequestHugePages(heapGoalSize)
 	if os.Getenv("GOGC") == "" {
 		adjustGCPercent(defaultGCPercent)
 	}

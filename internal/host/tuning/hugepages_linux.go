@@ -1,4 +1,4 @@
-package sim
+package tuning
 
 import (
 	"runtime"
@@ -15,9 +15,9 @@ const hugePageChunkSize = 256 << 20
 // whole process; call it once, before setting a memory limit.
 func RequestHugePages(size int64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	chunks := make([][]byte, size/hugePageChunkSize)
+	chunks := make([][]byte, max(size/hugePageChunkSize, 1))
 	for index := range chunks {
-		chunks[index] = make([]byte, hugePageChunkSize)
+		chunks[index] = make([]byte, min(size, hugePageChunkSize))
 		// A kernel without huge pages refuses, and the run is only slower.
 		_ = syscall.Madvise(chunks[index], syscall.MADV_HUGEPAGE)
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package sim
+package tuning
 
 // RequestHugePages has an effect on Linux only.
 func RequestHugePages(int64) {}
