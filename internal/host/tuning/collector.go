@@ -8,18 +8,18 @@ import (
 
 const (
 	// heapGoalSize keeps a node's PSS under 40 MiB. At the peak rate the live heap is
-	// under half of it, and only forged orphans or a backlog raise it further.
-	heapGoalSize                   = 22 << 20
-	defaultGCPercent, minGCPercent = 100, 40
+	// a third to half of it, and only forged orphans or a backlog raise it further.
+	heapGoalSize                                 = 22 << 20
+	defaultGCPercent, minGCPercent, maxGCPercent = 100, 40, 250
 )
 
 // computeGCPercent returns the GOGC value that holds a heap with liveSize bytes near
 // heapGoalSize. A heap that cannot fit, such as the directory's, keeps the default.
 func computeGCPercent(liveSize uint64) int {
-	if 2*liveSize <= heapGoalSize || liveSize >= heapGoalSize {
+	if liveSize == 0 || liveSize >= heapGoalSize {
 		return defaultGCPercent
 	}
-	return max(int(10*(heapGoalSize-liveSize)/liveSize)*10, minGCPercent)
+	return min(max(int(10*(heapGoalSize-liveSize)/liveSize)*10, minGCPercent), maxGCPercent)
 }
 
 // adjustGCPercent applies computeGCPercent now and after each later collection.
