@@ -30,6 +30,8 @@ type diskLog struct {
 	directory string
 	options   Options
 	salt      message.Salt
+	// uncountedEnd is the result of findUncountedEnd at the start.
+	uncountedEnd inbox.Position
 
 	checkpoints checkpointStore
 

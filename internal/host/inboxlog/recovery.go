@@ -59,7 +59,7 @@ func (log *diskLog) load() error {
 		}
 	}
 	end := log.root.getSyncedEnd()
-	log.tailFirst = end
+	log.tailFirst, log.uncountedEnd = end, log.findUncountedEnd()
 
 	for _, info := range log.root.keyFiles {
 		opened, err := log.openKeyFile(info)

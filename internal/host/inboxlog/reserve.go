@@ -1,6 +1,7 @@
 package inboxlog
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
@@ -11,6 +12,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
+	"treecast/internal/host/diskformat"
 	"treecast/internal/host/diskio"
 )
 
@@ -90,7 +92,7 @@ func (log *diskLog) getRequiredReserveSize(batch []logEntry) int64 {
 }
 
 // getArchiveReserveSize covers a copy of the last chunk and the amendments of the log and of batch. One part in
-// retentionGranularity of the log is added for the amendments that an earlier release has left uncounted.
+// retentionGranularity of the segments before uncountedEnd is added.
 func (log *diskLog) getArchiveReserveSize(batch []logEntry) int64 {
 	log.archive.mutex.Lock()
 	size := log.archive.chunkSize
@@ -101,9 +103,23 @@ func (log *diskLog) getArchiveReserveSize(batch []logEntry) int64 {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	for _, listed := range log.root.segments {
-		size += listed.AmendmentSize + listed.Size/retentionGranularity
+		if size += listed.AmendmentSize; listed.First < log.uncountedEnd {
+			size += listed.Size / retentionGranularity
+		}
 	}
 	return min(size, maxArchiveReserveSize)
+}
+
+// findUncountedEnd returns the end of the segments of version 1, whose AmendmentSize an earlier release may have left at 0.
+func (log *diskLog) findUncountedEnd() inbox.Position {
+	expected := diskformat.AppendHeader(nil, segmentFormat)
+	for _, listed := range log.root.segments {
+		header := make([]byte, len(expected))
+		if diskio.ReadRange(log.files.FileSystem, log.getPath(listed.getName(segmentSuffix)), 0, header) == nil && bytes.Equal(header, expected) {
+			return listed.First
+		}
+	}
+	return log.root.getSyncedEnd()
 }
 
 // measureAmendments returns the part of segment.AmendmentSize for entries, which recovery has found after the manifest's

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/host/diskformat"
 	"treecast/internal/testutil/require"
 
 	"treecast/internal/format/clock"
@@ -56,5 +57,17 @@ func TestRetentionFreesAFullDiskWithADamagedKeyFile(t *testing.T) {
 		disk.reopenStore()
 		disk.files.ModifyFile(disk.files.FindPaths(keyFileSuffix)[0], func(data []byte) []byte { return make([]byte, len(data)) })
 		disk.requireRetentionOnAFullDisk(messages)
+	})
+}
+
+func TestReserveGrowsWithTheLogOnlyForSegmentsOfEarlierReleases(t *testing.T) {
+	runOnFaultyDisk(t, Options{RetentionAge: time.Hour}, func(t *testing.T, disk *faultyDisk) {
+		appendMessages(disk.Log(), 400, message.MaxPayloadSize)
+		disk.reopenStore()
+		require.Equal(t, "the archive's part of the reserve", disk.log.getArchiveReserveSize(nil), 0)
+		disk.files.ModifyFile(disk.files.FindPaths(segmentSuffix)[0], func(data []byte) []byte { data[diskformat.HeaderSize-1] = 1; return data })
+		appendMessages(disk.Log(), 400, message.MaxPayloadSize)
+		disk.reopenStore()
+		require.Equal(t, "that part with a segment of version 1", disk.log.getArchiveReserveSize(nil), disk.log.findSegment(0).Size/retentionGranularity)
 	})
 }
