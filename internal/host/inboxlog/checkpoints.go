@@ -3,7 +3,6 @@ package inboxlog
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"treecast/internal/format/chain"
 )
@@ -13,9 +12,6 @@ const maxUnwrittenCheckpointSize = 8 << 20
 
 // maxNoteCandidateCount covers the checkpoints that await their replication.
 const maxNoteCandidateCount = 32
-
-// A request for minDelayedPositionCount positions shows a load at which the next round brings further tips. So it waits for their commit.
-const minDelayedPositionCount, maxRequestDelay = 32, 500 * time.Millisecond
 
 // checkpointStore is the state of the log's follower.Store. The maintenance goroutine moves
 // the checkpoints to files (checkpointfile.go), and memory does not grow with their number.
@@ -79,18 +75,8 @@ func (log *diskLog) SyncCheckpoints(span chain.Range) bool {
 		return true
 	}
 	state.requested.Add(span)
-	log.checkpointSignal.send()
+	log.commitSignal.send()
 	return false
-}
-
-// getRequestDelay returns how long the present request may wait for a commit with entries.
-func (state *checkpointStore) getRequestDelay() time.Duration {
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if state.requested.CountWithin(chain.Range{End: chain.MaxPosition}) < minDelayedPositionCount {
-		return 0
-	}
-	return maxRequestDelay
 }
 
 // takeRequest returns the positions for finishRequest, and the checkpoints that are to become notes.

@@ -27,7 +27,7 @@ var errCommitTimeout = fmt.Errorf("write the inbox: the disk has not completed a
 
 // runCommits commits at once after a quiet period, and otherwise once per interval.
 func (log *diskLog) runCommits() {
-	var indexSyncDue, requestDue <-chan time.Time
+	var indexSyncDue <-chan time.Time
 	for {
 		select {
 		case <-log.stopped:
@@ -35,15 +35,8 @@ func (log *diskLog) runCommits() {
 		case <-indexSyncDue:
 			log.finishCommits()
 			continue
-		case <-log.checkpointSignal:
-			if requestDue == nil {
-				requestDue = time.After(log.checkpoints.getRequestDelay())
-			}
-			continue
-		case <-requestDue:
 		case <-log.commitSignal:
 		}
-		requestDue = nil
 		previousEnd, pauseEnd, interruption := log.SyncedEnd(), time.Now().Add(log.options.CommitInterval), log.largeBatchSignal
 		if err := log.commit(); err != nil {
 			pauseEnd, interruption = time.Now().Add(retryInterval), nil

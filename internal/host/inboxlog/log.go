@@ -35,7 +35,7 @@ type diskLog struct {
 
 	checkpoints checkpointStore
 
-	commitSignal, largeBatchSignal, checkpointSignal signal
+	commitSignal, largeBatchSignal signal
 	// urgentMaintenanceSignal does not wait for the maintenanceInterval.
 	maintenanceSignal, urgentMaintenanceSignal signal
 	stopped                                    chan struct{}

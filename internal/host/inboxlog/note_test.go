@@ -132,26 +132,6 @@ func TestCheckpointWithoutACommitIsSyncedAtOnce(t *testing.T) {
 	})
 }
 
-func TestCheckpointOfManyTipsAwaitsTheNextCommitOnlyBriefly(t *testing.T) {
-	for _, hasNextTip := range []bool{false, true} {
-		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
-			disk.commitWithCheckpoint(1, 10)
-			checkpoint, previousCount := newCheckpoint(1, 1, minDelayedPositionCount), disk.files.GetCounts()[disktest.OperationSync]
-			disk.Log().PutCheckpoint(checkpoint)
-			for range 4 {
-				require.Equal(t, "SyncCheckpoints during the delay", disk.Log().SyncCheckpoints(checkpoint.Listed), false)
-				advanceTime(maxRequestDelay / 5)
-			}
-			if hasNextTip {
-				appendMessages(disk.Log(), 1, 10)
-			}
-			advanceTime(maxRequestDelay / 5)
-			require.Equal(t, "SyncCheckpoints", disk.Log().SyncCheckpoints(checkpoint.Listed), true)
-			require.Equal(t, "sync count", disk.files.GetCounts()[disktest.OperationSync]-previousCount, 1)
-		})
-	}
-}
-
 // The index has never been synced, so only the notes have the keys of the damaged records.
 func TestDamagedSectorAfterAPowerFailureCostsNoKey(t *testing.T) {
 	for _, count := range []int{1, 12} {
