@@ -27,6 +27,7 @@ func openPath(t testing.TB, files diskio.FileSystem, path, noncePath string) (*F
 	file, snapshot, err := Open(Options{files, testNetwork, path, noncePath})
 	require.NoError(t, err)
 	t.Cleanup(file.Close)
+	file.decoyRates = decoyRates{} // They would make the sequence of operations random.
 	return file, snapshot
 }
 

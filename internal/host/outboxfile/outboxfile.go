@@ -3,7 +3,7 @@
 // The file has two copies of a small root, and two slots for a body. The root has the channels and the records. The body has the
 // pending tips and the sealed receipts, each encrypted under its own key, which only the root has. The invariants are:
 //
-//   - A scheduled write stores only the root, so it makes the same calls with the same sizes whatever the desk has sent.
+//   - A scheduled write stores only the root, so its calls and their sizes do not depend on what the desk has sent.
 //   - A full write stores a new body too. It follows a client's request, or is due at random.
 //   - No write touches the durable root or its body, so a power failure leaves the previous snapshot or the new one.
 //   - What the root lacks is erased, because the rest of the file is ciphertext without a key.
@@ -52,6 +52,7 @@ type File struct {
 	// earlierLabels are those of the sealed receipts that Open has returned.
 	earlierLabels map[receiptLabel]bool
 	fullWriteTime time.Time
+	decoyRates    decoyRates
 	// stamp orders the writes. It advances with the time since stampTime, so that it does not count them.
 	stamp     uint64
 	stampTime time.Time
@@ -60,7 +61,7 @@ type File struct {
 // Open also returns the stored snapshot, which is empty if none was ever written. Damage that the parity
 // cannot repair is an error that wraps diskformat.ErrCorrupt.
 func Open(options Options) (*File, outbox.Snapshot, error) {
-	file := &File{options: options, nonce: nonceFile{Options: options}, earlierLabels: map[receiptLabel]bool{}, stampTime: time.Now()}
+	file := &File{options: options, nonce: nonceFile{Options: options}, earlierLabels: map[receiptLabel]bool{}, stampTime: time.Now(), decoyRates: drawDecoyRates()}
 	nonce, nonceStamp, err := file.nonce.read()
 	if err != nil {
 		return nil, outbox.Snapshot{}, err
@@ -106,14 +107,23 @@ func (file *File) Write(snapshot *outbox.Snapshot) (err error) {
 	planned := planBody(file.options.Network, snapshot, file.earlierLabels)
 	if isFullWriteDue || snapshot.IsRequested || file.opened == nil || !file.layout.body.canServe(planned) {
 		err = file.nonce.renew(file.stamp, func(nonces noncePair) error { return file.writeFull(planned, nonces) })
-	} else if err = file.layout.writeRoot(file.opened, file.layout.body, file.encodeRoot(file.layout.body, snapshot, file.nonce.pair)); err == nil {
-		file.nonce.writeStamp(file.stamp)
+	} else {
+		err = file.writeScheduled(snapshot)
 	}
 	if err != nil {
 		file.closeOutbox()
 		return fmt.Errorf("write the outbox: %w", err)
 	}
 	file.recordsSize = getRecordsSize(snapshot.Records)
+	return nil
+}
+
+func (file *File) writeScheduled(snapshot *outbox.Snapshot) error {
+	file.writeDecoys()
+	if err := file.layout.writeRoot(file.opened, file.layout.body, file.encodeRoot(file.layout.body, snapshot, file.nonce.pair)); err != nil {
+		return err
+	}
+	file.nonce.writeStamp(file.stamp)
 	return nil
 }
 
