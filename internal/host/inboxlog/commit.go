@@ -140,11 +140,6 @@ func (log *diskLog) getCommitErrorLocked() error {
 // the entries' count. After a failure, the next call writes from the same offset
 // again: a failed sync may leave pages that look clean but are not on the disk.
 func (log *diskLog) writeBatch(batch []logEntry, noted []*chain.Checkpoint) (int, error) {
-	if log.writer != nil && log.writer.hasStaleIndex {
-		if err := log.writer.truncateUnsynced(); err != nil {
-			return 0, err
-		}
-	}
 	if log.writer != nil && (log.isSegmentFull(log.writer.segment) || log.isWriterOld()) {
 		log.sealSegment()
 		log.restartCommitTimeout()

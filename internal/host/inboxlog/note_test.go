@@ -161,7 +161,7 @@ func TestDamagedSectorAfterAPowerFailureCostsNoKey(t *testing.T) {
 	}
 }
 
-// The first attempt has a note, so the second one puts its record at another offset.
+// The first attempt has a note, so the second one puts the last record at another offset.
 func TestIndexEntryOfAFailedCommitHidesNoRecord(t *testing.T) {
 	for haltIndex := range 8 {
 		runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {

@@ -24,8 +24,6 @@ type segmentWriter struct {
 	creationTime   time.Time
 	// unsyncedIndex has the last entries of the index, which neither a sync nor a note has made durable.
 	unsyncedIndex []indexEntry
-	// hasStaleIndex: a failed write may have left entries for records that the next attempt puts at other offsets.
-	hasStaleIndex bool
 	// allocatedEnd is the offset up to which blocks have been requested.
 	allocatedEnd int64
 }
@@ -35,7 +33,7 @@ func (writer *segmentWriter) truncateUnsynced() error {
 	if err := errors.Join(writer.index.Truncate(writer.segment.getIndexOffset(writer.segment.getEnd())), writer.index.SyncData()); err != nil {
 		return err
 	}
-	writer.allocatedEnd, writer.hasStaleIndex = 0, false
+	writer.allocatedEnd = 0
 	return writer.records.Truncate(writer.segment.Size)
 }
 
@@ -91,7 +89,6 @@ func (writer *segmentWriter) appendBatch(batch []logEntry, noted []*chain.Checkp
 		return err
 	}
 	if err := updated.writeIndex(writer.index, first, index); err != nil {
-		writer.hasStaleIndex = true
 		return err
 	}
 	writer.segment, writer.unsyncedIndex = updated, append(slices.Delete(writer.unsyncedIndex, 0, notedIndexCount), index...)
