@@ -478,7 +478,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Copies at the quiet pace counted as retries](quiet-copies-count-as-retries.md)
 - [A desk's queue outlasted its drain limit in a quiet network](quiet-desk-queue-is-slow.md)
 - [A higher `max_broadcast_rate` kept desks with a download budget from starting](raised-minimum-stops-desk.md)
-- [Open: colluders can name many of the few tips that they make a desk retry](rare-retries-are-named.md)
+- [Colluders could name the few tips that they made a desk retry](rare-retries-are-named.md)
 - [Raising `max_broadcast_rate` did not end the rationing](raised-threshold-keeps-rationing.md)
 - [A corrupt leader stopped channels by sealing rapidly](rapid-seals-stop-channels.md)
 - [A rarely matching watch reported a false gap](rare-watch-reports-false-gap.md)

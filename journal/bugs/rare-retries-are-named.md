@@ -1,23 +1,26 @@
-# Open: colluders can name many of the few tips that they make a desk retry
+# Colluders could name the few tips that they made a desk retry
 
 In each round, colluding first hops hold most root cells of some desk. They can drop only that desk's cells, and guess it
-for every tip that is released one retry later. The guess is right for 0.03% of all tips among 1,000 desks, which is less than a
+for every tip that is released one retry later. The guess is right for a share K of all tips, which is less than a
 blind guess. But those are all retried tips, and P4 also bounds the share of the *retried* tips that are named.
+That share is K / (K + F), if a share F of the attempts fail anyway.
 
-That share is about 1 / (4 × desks × f) if a share f of the attempts fail anyway. These figures are calculated with package `leak`,
-for the best policy and b = 9:
+A calculation gave 10% among 1,000 desks for F = 0.2%. The simulator showed that F can be 0. With an honest monitor and
+outages of 8 hours, `scenarios/anonymity/aimed-retries.toml` had no other failure in 24,586 tips, and **all 8 retried tips
+were named** (seeds 1 and 55001, for 15 and 150 s). That is K = 0.033%, where 0.029% was calculated.
 
-| Desks | f = 0.2% | 0.5% | 1% | 2% |
-|---|---|---|---|---|
-| 1,000 | **10%** | **5.3%** | 3.0% | 1.7% |
-| 3,000 | 4.9% | 2.4% | 1.4% | 0.7% |
-| 10,000 | 2.0% | 1.0% | 0.5% | 0.3% |
-| 50,000 | 0.6% | 0.3% | 0.1% | 0.1% |
+| Option | Calculated result |
+|---|---|
+| More root cells or copies | K falls to 0.022% with b = 14, and to 0.017% with 3 to 7 copies. The share stays 100% while F is 0. |
+| Retry in one of m rounds | Colluders attack in one of m rounds. That divides K by m, but only while they do not know when the tip was submitted. |
+| Two trees in the first burst | K falls a hundredfold and F stays 0. It doubles the evidence from every linked tip. |
+| **Skip 24 K of the first attempts** | 4% at any F. Chosen. |
 
-So the more reliable a small network is, the higher the figure. No simulation has shown it, because it takes about 100,000 tips.
+`leak.ComputeSkipShare` derives the share from the tree and the roster: 0.70% among 1,000 desks, 0.33% among 3,000 and
+0.03% among 50,000. A skipped attempt is cover with the deadlines of a lost one, and is not charged to its channel.
 
-Expected failure: `TestRareRetriesKeepThePromise`.
+**What this does not do.** It lowers no sender's risk of being guessed, which stays K. It removes the colluders' certainty: a late tip
+used to name its sender for sure, and now does so once in 25 times. The price is a retry for those tips, which takes
+most of the 1% below the p99 among 1,000 desks. Colluders that know the busy desks can raise K by aiming at them, which the share does not cover.
 
-**Why it stays open.** Senders could skip 6 / desks of their attempts on purpose, which keeps the figure under 5%. That only enlarges
-its denominator: the share of all tips that are named stays at 0.03%, so no sender is safer. It would put a retry into the p99 of
-networks under about 3,000 desks.
+Tests: `TestAimedRetriesAreNamedWithoutSkips`, `TestRareRetriesKeepThePromiseOnlyWithSkips` and `TestSkippedAttemptIsRetriedLikeALostOne`.

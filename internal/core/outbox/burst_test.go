@@ -117,3 +117,30 @@ func TestSeriesOfTipsGetsNoLongerBurstsUnderAFakeLoad(t *testing.T) {
 		}
 	}
 }
+
+// Colluders must not be able to tell a skipped attempt from one that they have made fail.
+func TestSkippedAttemptIsRetriedLikeALostOne(t *testing.T) {
+	const tipCount = 3000
+	f := newMergingFixture(t)
+	skippedCount, roundsBySkip := 0, map[bool][]int{}
+	for range tipCount {
+		f.stored = outbox.Snapshot{}
+		f.restart()
+		f.runUntil(f.round + 10)
+		sent, start := f.submit(""), f.round
+		f.runUntil(start + 9)
+		receipt, _ := f.GetReceipt(sent.ID())
+		if roundsBySkip[receipt.WasSkipped] = nil; receipt.WasSkipped {
+			skippedCount++
+		}
+		for _, round := range f.attemptRounds[sent.ID()] {
+			roundsBySkip[receipt.WasSkipped] = append(roundsBySkip[receipt.WasSkipped], round-start)
+		}
+	}
+	if lost, skipped := roundsBySkip[false], roundsBySkip[true]; len(lost) != 2 || !slices.Equal(skipped, lost[1:]) {
+		t.Errorf("attempts in the rounds %v after a skip, and %v without one; expected that only the first is missing", skipped, lost)
+	}
+	if expected := tipCount * f.Roster.GetChannelBudget().SkipShare; float64(skippedCount) < expected/2 || float64(skippedCount) > 2*expected || expected < 15 {
+		t.Errorf("%d of %d first attempts were skipped; expected about %.0f, and at least 15", skippedCount, tipCount, expected)
+	}
+}

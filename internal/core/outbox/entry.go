@@ -50,6 +50,8 @@ type transmission struct {
 
 	burst      burst
 	burstCount int
+	// wasSkipped: drawSkip has replaced its first attempt.
+	wasSkipped bool
 	// burstStartedAt is 0 before this process's first burst.
 	burstStartedAt clock.Local
 	// repeatCount is the number of times that the broadcast has gone from phaseDropped to phaseDue. It does not before repeatAt.

@@ -22,7 +22,7 @@ func TestBroadcastsAfterAnOutageLeaveUniformly(t *testing.T) {
 			outages[name](f, outageRounds)
 			f.runUntil(f.round + 1)
 			waiting := f.submit("")
-			for len(f.attemptRounds[waiting.ID()]) == 0 {
+			for receipt := (outbox.Receipt{}); len(f.attemptRounds[waiting.ID()]) == 0 && !receipt.WasSkipped; receipt, _ = f.GetReceipt(waiting.ID()) {
 				if f.round > outageRounds+2*decisionRound && !f.HasDeferred() {
 					t.Fatal("a held broadcast raises no warning")
 				}

@@ -68,7 +68,7 @@ func (c receiptCipher) openReceipt(sealed SealedReceipt, current Receipt) (Recei
 	}
 	var opened receiptPlaintext
 	_, err = binary.Decode(plaintext, binary.BigEndian, &opened)
-	return Receipt{opened.ID, opened.Tag, opened.Sequence, int(opened.Remaining), current.State, current.HasSpread, current.Owner}, err
+	return Receipt{opened.ID, opened.Tag, opened.Sequence, int(opened.Remaining), current.State, current.HasSpread, current.WasSkipped, current.Owner}, err
 }
 
 // findSealedReceipt returns the receipt with this label and its broadcast's state.

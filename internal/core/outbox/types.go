@@ -123,7 +123,9 @@ type Receipt struct {
 	State     State
 	// HasSpread: the broadcast is pending, and gossip had carried it at the latest decision. It is never stored.
 	HasSpread bool
-	Owner     Owner
+	// WasSkipped: its first attempt was sent as cover. Only GetReceipt reports it.
+	WasSkipped bool
+	Owner      Owner
 }
 
 // Errors of a refused Submission, which is not stored and never sent. Returned

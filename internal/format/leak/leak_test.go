@@ -1,12 +1,9 @@
 package leak
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
-
-	"treecast/internal/testutil/knownbug"
 )
 
 var testNetwork = Network{DeskCount: 50_000, HonestShare: 0.8, OnlineShare: 0.7, ColluderShare: 0.2, OfflineShare: 0.1, EligibleShare: 0.9}
@@ -81,20 +78,29 @@ func TestTwinThatFloodsItsHonestTwinShortensConversations(t *testing.T) {
 	}
 }
 
-func TestRareRetriesKeepThePromise(t *testing.T) {
-	const naturalFailureShare = 0.002
-	network := testNetwork
+func TestRareRetriesKeepThePromiseOnlyWithSkips(t *testing.T) {
+	tree, network := newMergedTree(11, 1), testNetwork
 	network.DeskCount = 1000
-	failure := NewAttacker(newMergedTree(10, 2), network).NewAttack(Policy{AttackedShare: 0.003}).outcomes[viewFailure]
-	addNaturalFailures := func(share float64) float64 { return share + naturalFailureShare*(1-share) }
-	retried := new(scores)
-	for index, ratio := range failure.ratios {
-		ratio = addNaturalFailures(ratio*failure.probability) / addNaturalFailures(failure.probability)
-		retried.addRatio(failure.classes[index].share*ratio, ratio)
+	failure := NewAttacker(tree, network).NewAttack(Policy{AttackedShare: 0.003}).outcomes[viewFailure]
+	computeNamedShare := func(otherFailureShare float64) float64 {
+		addOtherFailures := func(share float64) float64 { return share + otherFailureShare*(1-share) }
+		retried := new(scores)
+		for index, ratio := range failure.ratios {
+			ratio = addOtherFailures(ratio*failure.probability) / addOtherFailures(failure.probability)
+			retried.addRatio(failure.classes[index].share*ratio, ratio)
+		}
+		return retried.computeNamedShare(network.DeskCount * network.OnlineShare)
 	}
-	var violation error
-	if share := retried.computeNamedShare(network.DeskCount * network.OnlineShare); share > 0.05 {
-		violation = fmt.Errorf("%.3f of the retried tips are named; expected at most 0.05", share)
+	if unprotected, protected := computeNamedShare(0.002), computeNamedShare(ComputeSkipShare(tree, network)); unprotected <= 0.05 || protected > 0.05 {
+		t.Errorf("%.3f of the retried tips are named if 0.2%% fail anyway, and %.3f with skips; expected only the former above 0.05", unprotected, protected)
 	}
-	knownbug.ExpectFailure(t, "rare-retries-are-named", violation)
+}
+
+// With one copy in one root cell, colluders can make a tree fail whenever any suspect's first hop colludes.
+func TestAimedFailuresOfASinglePath(t *testing.T) {
+	tree := Tree{RootCellCount: 1, MinCopyCount: 1, MaxCopyCount: 1}
+	network := Network{DeskCount: 4, HonestShare: 0.75, OnlineShare: 0.75, ColluderShare: 0.25, EligibleShare: 1}
+	if actual, expected := computeAimedFailureShare(tree, network), (1-0.75*0.75*0.75)/3; math.Abs(actual-expected) > 1e-9 {
+		t.Errorf("the share is %v; expected %v", actual, expected)
+	}
 }

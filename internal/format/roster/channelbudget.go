@@ -31,6 +31,8 @@ type ChannelBudget struct {
 	PromisedCost Cost
 	// HasTooFewRelays: even a single tip may exceed MaxNamedShare, but it would not if all members relayed.
 	HasTooFewRelays bool
+	// SkipShare of the first attempts are sent as cover, so that a retry does not show that first hops caused it.
+	SkipShare float64
 
 	// costs and burstLimits are indexed by the steps below PromisedEligibleShare.
 	costs       [eligibleShareCount]Cost
@@ -77,6 +79,9 @@ func (parameters Parameters) NewChannelBudget(memberCount int, relayShare float6
 		created.costs[index], created.burstLimits[index] = newCost(limit, created.Bits-conversationBits), parameters.toBurstLimit(limit)
 	}
 	created.PromisedCost = created.costs[0]
+	if parameters.HasDecoys() {
+		created.SkipShare = leak.ComputeSkipShare(tree, NewLeakNetwork(memberCount, relayShare, PromisedEligibleShare))
+	}
 	// First hops see that a desk was late, and its tip fails. That can name it at once. Two colluding first hops can hide a late round from it.
 	colluderShare := min(ColluderShare/(relayShare*PromisedEligibleShare), 0.9)
 	noticedShare := shape.ComputeBinomial(tree.RootCellCount, 0, colluderShare) + shape.ComputeBinomial(tree.RootCellCount, 1, colluderShare)

@@ -30,8 +30,8 @@ type Controller struct {
 	mutex sync.Mutex
 	// bursts holds the round of each burst's latest tree.
 	bursts map[message.ID][]uint64
-	// burstSizes holds the attempts of each burst.
-	burstSizes map[message.ID][]int
+	// skipped holds the messages whose first burst was sent as cover. bursts omits that burst.
+	skipped map[message.ID]bool
 }
 
 // New returns the Controller for the [control] table of plan.
@@ -41,7 +41,7 @@ func New(plan *scenario.Plan) (*Controller, error) {
 		return nil, fmt.Errorf("control.weakness is %q; it must be one of %s",
 			plan.Control.Weakness, strings.Join(slices.Sorted(maps.Keys(weaknesses)), ", "))
 	}
-	controller := &Controller{plan: plan, newWeakness: newWeakness, bursts: map[message.ID][]uint64{}, burstSizes: map[message.ID][]int{}}
+	controller := &Controller{plan: plan, newWeakness: newWeakness, bursts: map[message.ID][]uint64{}, skipped: map[message.ID]bool{}}
 	return controller, nil
 }
 
@@ -64,31 +64,26 @@ func (controller *Controller) WrapCore(core node.Core, config node.Config) node.
 func (controller *Controller) CountBursts(id message.ID) int {
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
+	if controller.skipped[id] {
+		return len(controller.bursts[id]) + 1
+	}
 	return len(controller.bursts[id])
 }
 
-// ListBurstSizes returns the number of trees in each of those bursts.
-func (controller *Controller) ListBurstSizes(id message.ID) []int {
-	controller.mutex.Lock()
-	defer controller.mutex.Unlock()
-	return slices.Clone(controller.burstSizes[id])
-}
-
 // recordTree takes a root cell that carries a message. The trees of a burst follow each other sooner than a retry can.
-func (controller *Controller) recordTree(id message.ID, round uint64) {
+func (controller *Controller) recordTree(id message.ID, round uint64, wasSkipped bool) {
 	parameters := controller.plan.Parameters
 	retryInterval := schedule.NewTimetable(parameters).TreeDuration() + roster.ToDuration(parameters.RetryDelayMs)
 	retryRoundCount := uint64(retryInterval / roster.ToDuration(parameters.RoundMs))
 	controller.mutex.Lock()
 	defer controller.mutex.Unlock()
+	controller.skipped[id] = controller.skipped[id] || wasSkipped
 	switch bursts := controller.bursts[id]; {
 	case len(bursts) > 0 && round <= bursts[len(bursts)-1]:
 	case len(bursts) > 0 && round-bursts[len(bursts)-1] < retryRoundCount:
-		controller.burstSizes[id][len(bursts)-1]++
 		bursts[len(bursts)-1] = round
 	default:
 		controller.bursts[id] = append(bursts, round)
-		controller.burstSizes[id] = append(controller.burstSizes[id], 1)
 	}
 }
 
