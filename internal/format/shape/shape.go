@@ -107,6 +107,11 @@ func (fanout Fanout) PathProbability(relayProbability float64) float64 {
 	return probability
 }
 
+// CountSubsets returns the binomial coefficient, which is 0 if subsetSize exceeds setSize.
+func CountSubsets(setSize, subsetSize int) float64 {
+	return math.Round(math.Ldexp(ComputeBinomial(setSize, subsetSize, 0.5), setSize))
+}
+
 // ComputeBinomial returns the probability of successCount successes in trialCount independent trials.
 func ComputeBinomial(trialCount, successCount int, probability float64) float64 {
 	if successCount > trialCount {

@@ -75,8 +75,8 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"flood": newFlooder,
 	// Overflows the thinned layers with trees that reach the leaves.
 	"flood-deep": newDeepFlooder,
-	// count is a sum of covertMethod values (45). probability applies to dropFirst and spareSuspects, and delay_ms to
-	// revealAtDeadline and spareSuspects. The latter needs the simulator and a start_s above 0. With the real cipher
+	// count is a sum of covertMethod values (33). probability applies to dropFirst and spareSuspects, which needs the
+	// simulator, and delay_ms to revealAtDeadline. With the real cipher
 	// suite, a parent under withholdAtLeaves lacks its leaf's key, and treats cover like messages.
 	behaviorCovert: newCovertDropper,
 	// Keeps checkpoints from the peers that it marks with probability, anew every delay_ms (one round). count is a sum

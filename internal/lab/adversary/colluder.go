@@ -3,6 +3,7 @@ package adversary
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
@@ -24,11 +25,12 @@ type Colluder struct {
 	Random *rand.Rand
 
 	// duties is nil until getSchedule is called.
-	duties     *schedule.Schedule
-	behavior   Behavior
-	hasStarted bool
-	now        clock.Local // of the latest event
-	links      []*Link     // in the order of opening
+	duties      *schedule.Schedule
+	behavior    Behavior
+	hasStarted  bool
+	now         clock.Local // of the latest event
+	clockSample clock.Instant
+	links       []*Link // in the order of opening
 	// areOffersWithheld: no offer or push of the core is sent any more.
 	areOffersWithheld bool
 	// actions is the result of TakeActions, kept here to avoid an allocation per event.
@@ -48,6 +50,14 @@ func (colluder *Colluder) getSchedule() *schedule.Schedule {
 		colluder.duties = schedule.New(colluder.Node.Roster)
 	}
 	return colluder.duties
+}
+
+// getNetworkTime converts the time of the latest event. It reads the core's clock at most once a second.
+func (colluder *Colluder) getNetworkTime() clock.Network {
+	if colluder.now.Sub(colluder.clockSample.Local) >= time.Second || colluder.clockSample.Network == 0 {
+		colluder.clockSample = colluder.GetStatus(colluder.now).Time
+	}
+	return colluder.clockSample.Network.Add(colluder.now.Sub(colluder.clockSample.Local))
 }
 
 // GetLink returns an open link, or nil.

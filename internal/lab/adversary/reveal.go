@@ -64,12 +64,12 @@ func (queue *revealQueue) holdContent(now clock.Local, round uint64, encoded []b
 		return
 	}
 	status, timetable := queue.colluder.GetStatus(now), schedule.NewTimetable(members.Parameters)
-	if members.Parameters.MergeLayer == 0 || content.Sequence() == 1 { // a window is a whole burst
+	if !members.Parameters.HasDecoys() { // With a merge, the first two bursts have one tree.
 		round += uint64(max(status.BurstSize, 1) - 1)
 	}
-	lastRelease := timetable.GetSlot(round, members.Parameters.Fanout.LayerCount()).End
+	timetable.SetExtensionSource(func(clock.Network) time.Duration { return status.SlotExtension })
 	lead := cmp.Or(queue.colluder.Adversary.Settings.Delay.Duration(), defaultRevealLead)
-	showAt := status.Time.ToLocal(lastRelease.Add(roster.ToDuration(members.Parameters.RetryDelayMs) - lead))
+	showAt := status.Time.ToLocal(timetable.GetRetryStart(round).Add(roster.ToDuration(members.Parameters.RetryDelayMs) - lead))
 	queue.held = append(queue.held, heldMessage{content, showAt})
 }
 

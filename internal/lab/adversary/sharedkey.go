@@ -25,15 +25,21 @@ func (adversary *Adversary) shareKey(config node.Config) {
 	}
 }
 
-// mayCarryMessage takes a cell for a colluding leaf. It returns true if that leaf's key is not shared.
-func (adversary *Adversary) mayCarryMessage(child wire.AddressedPacket) bool {
+// peelShared opens a cell for a colluder. It returns false if the key of child.To is not shared.
+func (adversary *Adversary) peelShared(child wire.AddressedPacket) (onion.Peeled, bool) {
 	stored, _ := adversary.sharedKeys.Load(child.To)
 	key, isShared := stored.(*sharedKey)
 	if !isShared {
-		return true
+		return onion.Peeled{}, false
 	}
 	key.mutex.Lock()
 	defer key.mutex.Unlock()
-	peeled, _ := key.codec.Peel(child.Packet.Cell) // an invalid cell has no content
-	return len(peeled.Content) > 0
+	peeled, _ := key.codec.Peel(child.Packet.Cell) // an invalid cell has no children and no content
+	return peeled, true
+}
+
+// mayCarryMessage takes a cell for a colluding leaf. It returns true if that leaf's key is not shared.
+func (adversary *Adversary) mayCarryMessage(child wire.AddressedPacket) bool {
+	peeled, isShared := adversary.peelShared(child)
+	return !isShared || len(peeled.Content) > 0
 }

@@ -28,6 +28,7 @@ var weaknesses = map[string]func(base *sender) node.Core{
 	"never_pull":              func(base *sender) node.Core { return neverPull{base} },
 	"continue_on_arrival":     func(base *sender) node.Core { return continueOnArrival{base} },
 	"stop_on_arrival":         newStopOnArrival,
+	"poor_links":              newPoorLink,
 	"slowest_neighbor": func(base *sender) node.Core {
 		return &slowestNeighbor{sender: base, claims: map[wire.LinkID]chain.Height{}}
 	},
@@ -210,5 +211,48 @@ func (weak *stopOnArrival) TakeActions() node.Actions {
 	}
 	sampler := weak.duties.NewSampler(rand.New(weak.source), round, weak.config.Self, nil)
 	actions.Packets = append(actions.Packets, weak.builder.BuildTree(weak.source, round, weak.config.Self, content, sampler.SampleChildren)...)
+	return actions
+}
+
+// One in poorDeskPeriod peers has a poor link, which stalls for stallDuration at the start of stalledShare of the rounds.
+const (
+	poorDeskPeriod = 8
+	stalledShare   = 0.05
+	stallDuration  = 600 * time.Millisecond
+)
+
+// poorLink delays the root cells of a stalled round.
+type poorLink struct {
+	*sender
+	now, sendAt clock.Local
+	held        []wire.AddressedPacket
+}
+
+func newPoorLink(base *sender) node.Core {
+	if base.config.Self%poorDeskPeriod != 0 {
+		return base
+	}
+	return &poorLink{sender: base, sendAt: clock.Never}
+}
+
+func (weak *poorLink) Tick(now clock.Local) {
+	weak.now = now
+	weak.sender.Tick(now)
+}
+
+func (weak *poorLink) NextTick() clock.Local { return min(weak.sender.NextTick(), weak.sendAt) }
+
+func (weak *poorLink) TakeActions() node.Actions {
+	actions := weak.sender.TakeActions()
+	actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool {
+		isStalled := isFirstHop(outgoing) && rand.New(rand.NewPCG(outgoing.Packet.Cell.Round, uint64(weak.config.Self))).Float64() < stalledShare
+		if isStalled {
+			weak.held, weak.sendAt = append(weak.held, outgoing), min(weak.sendAt, weak.now.Add(stallDuration))
+		}
+		return isStalled
+	})
+	if weak.now >= weak.sendAt {
+		actions.Packets, weak.held, weak.sendAt = append(actions.Packets, weak.held...), nil, clock.Never
+	}
 	return actions
 }

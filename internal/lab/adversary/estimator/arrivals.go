@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// The trees of a burst leave in consecutive rounds, and bursts follow each other at a fixed distance.
+// The plain trees of a burst leave in consecutive rounds, and bursts follow each other at a fixed distance.
 // So colluders can tell the rounds in which a message was sent but not seen, and match that
 // pattern with the rounds in which their first hops dropped each peer's tree.
 const (
@@ -19,7 +19,8 @@ const (
 
 // arrivalModel is what addArrivalPattern needs of the whole log.
 type arrivalModel struct {
-	burstSizes []int
+	// burstSize is 0 with a merge.
+	burstSize int
 	// rootDropShare of the root copies are dropped by first hops. Each other one reaches a
 	// colluding leaf with sightingShare, and any leaf with releaseShare.
 	rootDropShare, sightingShare, releaseShare float64
@@ -56,7 +57,7 @@ func (view *network) measureSightingRate(broadcasts []broadcast) float64 {
 			isLaterInBurst := func(other uint64) bool {
 				return other > round+1 && other < round+uint64(view.Roster.Parameters.MaxBurstSize)
 			}
-			if !sent.isMerged && slices.ContainsFunc(sent.rounds[index:], isLaterInBurst) {
+			if slices.ContainsFunc(sent.rounds[index:], isLaterInBurst) {
 				if treeCount++; sent.rounds[index+1] == round+1 {
 					seenCount++
 				}
@@ -67,6 +68,9 @@ func (view *network) measureSightingRate(broadcasts []broadcast) float64 {
 }
 
 func (a *analysis) fitArrivalModel(broadcasts []broadcast) {
+	if a.hasMerge() {
+		return
+	}
 	copyCount := float64(a.fanout[0])
 	for _, round := range a.treeRounds {
 		for cellCount, share := range a.dropShares[round] {
@@ -78,31 +82,30 @@ func (a *analysis) fitArrivalModel(broadcasts []broadcast) {
 	a.sightingShare = min((1-math.Pow(1-a.measureSightingRate(broadcasts), 1/copyCount))/(1-a.rootDropShare), maxCopySurvival)
 	honestLeavesShare := math.Pow(1-a.estimatePoolShare(), float64(a.getCopyWidth(a.fanout.LayerCount())))
 	a.releaseShare = min(a.sightingShare/(1-honestLeavesShare), maxCopySurvival)
-	a.burstSizes = a.fitBurstSizes(broadcasts)
+	a.burstSize = a.fitBurstSize(broadcasts)
 }
 
-// listBurstSizes returns the trees of each burst of a single tip. treeLimit shortens the last one.
-func listBurstSizes(burstSize, treeLimit int) (sizes []int) {
-	for treeCount := min(maxPatternBurstCount*burstSize, treeLimit); treeCount > 0; treeCount -= burstSize {
-		sizes = append(sizes, min(burstSize, treeCount))
+// estimatePoolShare returns the colluders' mean share of the pools, which the monitor can lower.
+func (view *network) estimatePoolShare() float64 {
+	rootCount := 1.0
+	for _, round := range view.Rounds {
+		rootCount += float64(len(round.ListCells(1)))
 	}
-	return sizes
+	return min(rootCount/float64(len(view.treeRounds))/view.treeCount, 1-float64(len(view.suspects))/float64(view.peerCount))
 }
 
-// fitBurstSizes returns the likeliest sizes of a tip's bursts.
-func (a *analysis) fitBurstSizes(broadcasts []broadcast) []int {
-	treeLimits, best, bestScore := []int{math.MaxInt}, []int{1}, math.Inf(-1)
-	for _, treeLimit := range slices.Compact(treeLimits) {
-		for burstSize := 1; burstSize <= min(int(a.Roster.Parameters.MaxBurstSize), treeLimit); burstSize++ {
-			sizes, score := listBurstSizes(burstSize, treeLimit), 0.0
-			for index := range min(len(broadcasts), maxFittedAttemptCount) {
-				if _, likelihood := a.listPatterns(&broadcasts[index], sizes); likelihood > 0 {
-					score += math.Log(likelihood)
-				}
+// fitBurstSize returns the likeliest size of a tip's bursts.
+func (a *analysis) fitBurstSize(broadcasts []broadcast) int {
+	best, bestScore := 1, math.Inf(-1)
+	for burstSize := 1; burstSize <= int(a.Roster.Parameters.MaxBurstSize); burstSize++ {
+		score := 0.0
+		for index := range min(len(broadcasts), maxFittedAttemptCount) {
+			if _, likelihood := a.listPatterns(&broadcasts[index], burstSize); likelihood > 0 {
+				score += math.Log(likelihood)
 			}
-			if score > bestScore {
-				best, bestScore = sizes, score
-			}
+		}
+		if score > bestScore {
+			best, bestScore = burstSize, score
 		}
 	}
 	return best
@@ -118,20 +121,20 @@ func (sent *broadcast) listSightings() []uint64 {
 }
 
 // listPatterns returns the patterns whose first burst has the first sighting of sent, and the sum of their likelihoods.
-func (a *analysis) listPatterns(sent *broadcast, burstSizes []int) (patterns []burstPattern, likelihoodSum float64) {
+func (a *analysis) listPatterns(sent *broadcast, burstSize int) (patterns []burstPattern, likelihoodSum float64) {
 	sightings := sent.listSightings()
-	if sent.isMerged || len(sightings) == 0 {
+	if len(sightings) == 0 {
 		return nil, 0
 	}
 	first, last := sightings[0], sightings[len(sightings)-1]
-	pauseRoundCount := uint64(a.countRetryRounds(first)-1) - (first - a.getWindowStart(first))
-	for offset := range uint64(burstSizes[0]) {
+	pauseRoundCount := uint64(a.countRetryRounds(first) - 1)
+	for offset := range uint64(burstSize) {
 		pattern, start := burstPattern{likelihood: 1}, first-offset
-		for _, size := range burstSizes {
+		for range maxPatternBurstCount {
 			if start > last {
 				break
 			}
-			end := start + uint64(size)
+			end := start + uint64(burstSize)
 			for round := start; round < end; round++ {
 				tree := expectedTree{round, slices.Contains(sightings, round), a.sightingShare}
 				if round <= sent.announcedRound && sent.announcedRound < end {
@@ -142,8 +145,7 @@ func (a *analysis) listPatterns(sent *broadcast, burstSizes []int) (patterns []b
 			}
 			start = end + pauseRoundCount
 			laterIndex, _ := slices.BinarySearch(sightings, end)
-			later := sightings[laterIndex:]
-			likelihood := pattern.likelihood * max(a.computeWindowLikelihood(later, start), a.computeOverlapLikelihood(later, start))
+			likelihood := pattern.likelihood * math.Pow(outlierShare, float64(len(sightings)-laterIndex))
 			patterns, likelihoodSum = append(patterns, burstPattern{pattern.trees, likelihood}), likelihoodSum+likelihood
 			nextIndex, _ := slices.BinarySearch(sightings, start)
 			pattern.likelihood *= math.Pow(outlierShare, float64(nextIndex-laterIndex)) // sightings between two bursts
@@ -152,37 +154,9 @@ func (a *analysis) listPatterns(sent *broadcast, burstSizes []int) (patterns []b
 	return patterns, likelihoodSum
 }
 
-// computeWindowLikelihood returns the likelihood of sightings if a broadcast goes on in windows from the round start.
-func (a *analysis) computeWindowLikelihood(sightings []uint64, start uint64) float64 {
-	likelihood, release := 1.0, start
-	for _, round := range sightings {
-		period := uint64(a.countRetryRounds(round))
-		for ; a.mergeLayer != 0 && release < round; release += period {
-			likelihood *= 1 - a.sightingShare
-		}
-		if a.mergeLayer != 0 && release == round {
-			likelihood, release = likelihood*a.sightingShare, release+period
-		} else {
-			likelihood *= outlierShare
-		}
-	}
-	return likelihood
-}
-
-// computeOverlapLikelihood is computeWindowLikelihood for bursts of several windows. Their rounds are random,
-// so it takes each round from the first release on to be equally likely.
-func (a *analysis) computeOverlapLikelihood(sightings []uint64, start uint64) float64 {
-	windowCount := a.Roster.GetChannelBudget().GetBurstLimit(1)
-	if a.mergeLayer == 0 || windowCount < 2 || len(sightings) == 0 || sightings[0] < start {
-		return 0
-	}
-	sightingRate := a.sightingShare * float64(windowCount) / float64(windowCount+a.countRetryRounds(sightings[0]))
-	return math.Pow(sightingRate, float64(len(sightings)))
-}
-
 // addArrivalPattern favors the peers whose trees were dropped in just those rounds of a burst that had no sighting.
 func (a *analysis) addArrivalPattern(total scores, sent *broadcast) {
-	patterns, likelihoodSum := a.listPatterns(sent, a.burstSizes)
+	patterns, likelihoodSum := a.listPatterns(sent, a.burstSize)
 	if likelihoodSum == 0 {
 		return
 	}

@@ -2,6 +2,7 @@ package estimator
 
 import (
 	"math"
+	"slices"
 
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/adversary/observation"
@@ -33,16 +34,15 @@ type attempt struct {
 	dropScores []float32
 	split      splitEvidence
 	arrival    arrival
-	// merges and copies are what a network with a merge has traced within the round of the release.
-	merges []mergeTrace
-	copies []copyTrace
+	// joint is the only evidence of a tree with a merge. It is nil if the release has no link to the merge.
+	joint packedScores
 }
 
 // roundSummary is what remains of a round's graph.
 type roundSummary struct {
-	drops       dropCounts
-	firstHops   firstHops
-	mergeCounts mergeCounts
+	// A round of plain trees has only drops, and one with a merge only outcomes.
+	drops    dropCounts
+	outcomes outcomes
 }
 
 // spread is the interval in which a message's announcements can reveal a leaf.
@@ -58,18 +58,61 @@ func measureSpread(seen *observation.Message) spread {
 	return spread{firstMs, sum / max(count, 1)}
 }
 
+// isFirstRelease reports whether gossip began with the release at releaseMs.
+func (view *network) isFirstRelease(announced spread, releaseMs int64) bool {
+	return announced.firstMs >= releaseMs && announced.firstMs < releaseMs+min(leafWindowMs, view.RoundDuration().Milliseconds())
+}
+
+func (view *network) newPeerSet(peers []roster.Index) observation.PeerSet {
+	set := observation.NewPeerSet(view.peerCount)
+	for _, peer := range peers {
+		set.Add(peer)
+	}
+	return set
+}
+
+// traceMergedRound is traceRound for trees with a merge.
+func (view *network) traceMergedRound(roundIndex int, spreads []spread) (map[int]attempt, roundSummary) {
+	round, attempts := view.Rounds[roundIndex], map[int]attempt{}
+	if _, hasTrees := slices.BinarySearch(view.treeRounds, round.Number); !hasTrees && len(round.Cells) == 0 {
+		return attempts, roundSummary{}
+	}
+	model := newJointModel(view.newFlowGraph(round))
+	leafCells, leaves := model.indexLeafCells(), view.newPeerSet(model.getLeafLayer().pool)
+	for index, seen := range view.Messages {
+		cells := leafCells[seen.Digest]
+		if len(cells) == 0 && !view.isFirstRelease(spreads[index], view.getReleaseMs(seen, round.Number)) {
+			continue
+		}
+		// A colluding leaf can stage the start of gossip, but not the first announcement of an honest leaf.
+		evidence := view.findLeaves(seen, round.Number, leaves, 1)
+		isFirst := func(leaf roster.Index) bool { return int64(seen.AnnouncedMs[leaf]) == spreads[index].firstMs }
+		if len(cells) > 0 || slices.ContainsFunc(evidence.announcers, isFirst) {
+			traced := attempt{round: round.Number, isCertain: true, split: view.newSplitEvidence(roundIndex)}
+			if len(cells) > 0 && view.mergeLayer == view.fanout.LayerCount() {
+				traced.split.addMergeParents(cells[0])
+			}
+			traced.joint = model.scoreRelease(model.seedLeaves(cells, &evidence))
+			attempts[index] = traced
+		}
+	}
+	return attempts, roundSummary{outcomes: model.listOutcomes()}
+}
+
 // traceRound returns the attempts of one round, by index into Log.Messages.
 func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attempt, roundSummary) {
+	if view.hasMerge() {
+		return view.traceMergedRound(roundIndex, spreads)
+	}
 	round := view.Rounds[roundIndex]
 	attempts, duties := map[int]attempt{}, view.listPools(round.Number)
 	g := newGraph(view, round, duties)
-	dropScores := g.scoreDrops()
+	dropScores, leafPool := g.scoreDrops(), view.newPeerSet(duties.leaves)
 	for index, seen := range view.Messages {
 		leaves, releaseMs := g.leaves[seen.Digest], view.getReleaseMs(seen, round.Number)
-		hasBegun := spreads[index].firstMs < releaseMs+min(leafWindowMs, view.RoundDuration().Milliseconds())
-		isFirstRelease := hasBegun && spreads[index].firstMs >= releaseMs
-		isSpreading := isFirstRelease || hasBegun && releaseMs < spreads[index].meanMs
-		if len(leaves) == 0 && (!isSpreading || view.mergeLayer != 0 && !isFirstRelease) {
+		isFirstRelease := view.isFirstRelease(spreads[index], releaseMs)
+		isSpreading := isFirstRelease || spreads[index].firstMs < releaseMs && releaseMs < spreads[index].meanMs
+		if len(leaves) == 0 && !isSpreading {
 			continue
 		}
 		traced := attempt{round: round.Number, isCertain: len(leaves) > 0, dropScores: dropScores, split: view.newSplitEvidence(roundIndex)}
@@ -78,19 +121,15 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 		for _, leaf := range leaves {
 			seeds.add(leaf, 1)
 			traced.split.addColludingLeaves(leaf)
+			traced.byPath = append(traced.byPath, tracePaths(leaf, leaf.receptions)...)
 		}
-		if view.mergeLayer == 0 {
-			for _, leaf := range leaves {
-				traced.byPath = append(traced.byPath, tracePaths(leaf, leaf.receptions)...)
-			}
-			traced.bySharedLayer = g.traceBack(seeds, view.fanout.LayerCount(), false)
-		}
+		traced.bySharedLayer = g.traceBack(seeds, false)
 		if isSpreading {
 			attemptProbability := unseenAttemptProbability
 			if traced.isCertain || isFirstRelease {
 				attemptProbability = 1
 			}
-			evidence := g.findLeaves(seen, duties.leaves, attemptProbability)
+			evidence := view.findLeaves(seen, round.Number, leafPool, attemptProbability)
 			traced.isCertain = traced.isCertain || isFirstRelease && len(evidence.announcers) > 0
 			g.addHonestLeaves(&seeds, &evidence)
 			traced.split.addHonestLeaves(&evidence)
@@ -98,14 +137,10 @@ func (view *network) traceRound(roundIndex int, spreads []spread) (map[int]attem
 				traced.arrival.honestWeights = evidence.weighHonestCounts(leafCount)
 			}
 		}
-		if view.mergeLayer == 0 {
-			traced.byCrossing = g.traceBack(seeds, view.fanout.LayerCount(), true)
-		} else {
-			traced.merges, traced.copies = g.traceMerge(seeds)
-		}
+		traced.byCrossing = g.traceBack(seeds, true)
 		attempts[index] = traced
 	}
-	return attempts, roundSummary{g.countDrops(), g.summarizeFirstHops(), g.countMerges()}
+	return attempts, roundSummary{drops: g.countDrops()}
 }
 
 // scoreDrops returns, by peer, the log probability that a tree of this round came

@@ -12,7 +12,7 @@ func (a *analysis) scoreBusiest(broadcasts []broadcast) scores {
 	releaseCounts := map[uint64]float64{}
 	firstRound, lastRound := uint64(math.MaxUint64), uint64(0)
 	for _, sent := range broadcasts {
-		if !sent.isMerged && sent.firstRound != 0 {
+		if sent.firstRound != 0 {
 			releaseCounts[sent.firstRound]++
 			firstRound, lastRound = min(firstRound, sent.firstRound), max(lastRound, sent.firstRound)
 		}
@@ -26,10 +26,9 @@ func (a *analysis) scoreBusiest(broadcasts []broadcast) scores {
 		}
 		count := releaseCounts[round]
 		overall = tally{overall.roundCount + 1, overall.releaseCount + count}
-		for peer, dropCount := range a.dropsByRound[round] {
-			if dropCount > 0 || a.isDown(roster.Index(peer), round) {
-				silent[peer] = tally{silent[peer].roundCount + 1, silent[peer].releaseCount + count}
-			}
+		for _, peer := range a.suspects {
+			weight := a.computeSilentShare(peer, round)
+			silent[peer] = tally{silent[peer].roundCount + weight, silent[peer].releaseCount + weight*count}
 		}
 	}
 	deficits := make(scores, a.peerCount) // in standard deviations
@@ -39,6 +38,17 @@ func (a *analysis) scoreBusiest(broadcasts []broadcast) scores {
 		}
 	}
 	return deficits
+}
+
+// computeSilentShare returns about the probability that no tree of peer arrived in round.
+func (a *analysis) computeSilentShare(peer roster.Index, round uint64) float64 {
+	switch failures := a.outcomesByRound[round].failures; {
+	case a.isDown(peer, round) || !a.hasMerge() && a.dropsByRound[round][peer] > 0:
+		return 1
+	case failures != nil:
+		return float64(failures[peer])
+	}
+	return 0
 }
 
 func (a *analysis) addBusiest(total scores, _ *broadcast) { total.addAll(a.busiestScores) }

@@ -120,7 +120,7 @@ func (view *network) measureDropShares(dropsByRound map[uint64]dropCounts) map[u
 func sampleFirstReleases(broadcasts []broadcast) (releases []*attempt) {
 	for _, sent := range broadcasts {
 		for index, traced := range sent.attempts {
-			if !sent.isMerged && traced.isCertain && traced.arrival.honestWeights != nil && len(releases) < maxFittedAttemptCount {
+			if traced.isCertain && traced.arrival.honestWeights != nil && len(releases) < maxFittedAttemptCount {
 				releases = append(releases, &sent.attempts[index])
 			}
 		}
@@ -131,6 +131,9 @@ func sampleFirstReleases(broadcasts []broadcast) (releases []*attempt) {
 // fitCopyCounter finds the leafModel of maximum likelihood by coordinate search. That needs no
 // sender, because the share of the peers with each drop count is known.
 func (view *network) fitCopyCounter(broadcasts []broadcast, dropsByRound map[uint64]dropCounts) copyCounter {
+	if view.hasMerge() {
+		return copyCounter{}
+	}
 	counter, releases := copyCounter{dropShares: view.measureDropShares(dropsByRound)}, sampleFirstReleases(broadcasts)
 	for _, shares := range counter.dropShares {
 		for len(counter.treeDrops) < len(shares) {
@@ -160,7 +163,7 @@ func (view *network) fitCopyCounter(broadcasts []broadcast, dropsByRound map[uin
 func (a *analysis) addCopyCounts(total scores, sent *broadcast) {
 	for index, traced := range sent.attempts {
 		likelihoods, mean, _ := a.computeLikelihoods(&sent.attempts[index])
-		if mean == 0 || !traced.isCertain || sent.isMerged {
+		if mean == 0 || !traced.isCertain {
 			continue
 		}
 		scoresByCellCount := make([]float32, len(likelihoods))

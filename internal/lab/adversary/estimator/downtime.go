@@ -11,7 +11,7 @@ const (
 	// minOutage is the shortest silence that counts as an outage. With short rounds, a
 	// running peer without a colluding neighbor is not observed in many of them.
 	minOutage = 5 * time.Second
-	// downScore is the score of a peer that was down when a window opened.
+	// downScore is the score of a peer that was down in the round of an attempt.
 	downScore = -5
 )
 
@@ -49,10 +49,10 @@ func (measured downtime) isDown(peer roster.Index, round uint64) bool {
 	return down != nil && down.Contains(peer)
 }
 
-// addDowntime rules out the peers that were down when a window opened. They need not run at its release.
+// addDowntime rules out the peers that were down in the round of an attempt. They need not run at its release.
 func (a *analysis) addDowntime(total scores, sent *broadcast) {
-	for _, release := range sent.rounds {
-		down := a.downSets[a.getWindowStart(release)]
+	for _, round := range sent.rounds {
+		down := a.downSets[round]
 		for _, peer := range a.suspects {
 			if down != nil && down.Contains(peer) {
 				total[peer] += downScore

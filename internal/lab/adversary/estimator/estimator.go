@@ -2,10 +2,10 @@
 // observations alone. The table definitions lists the estimators, and evidenceKind describes
 // their evidence. docs/adversary.md is the introduction.
 //
-// Each round is traced from the leaves to the senders (graph.go, leaves.go,
-// trace.go, attempt.go). Traces and side channels then become log-likelihood
-// ratios (evidence.go, copies.go and others), and an estimator names the peer with
-// the highest sum of some of them.
+// Each round is traced from the leaves to the senders (attempt.go, leaves.go): trees with a merge
+// by flowgraph.go and joint.go, and plain trees by graph.go and trace.go. Traces and side channels
+// then become log-likelihood ratios (evidence.go, outcomes.go, copies.go and others), and an
+// estimator names the peer with the highest sum of some of them.
 package estimator
 
 import (
@@ -30,15 +30,14 @@ type definition struct {
 
 // soundEvidence is what holds for the product's nodes. The other kinds assume a
 // sender with a particular flaw or habit, and mislead against any other.
-var soundEvidence = []evidenceKind{evidenceAllAttempts, evidenceDrops, evidenceUptime, evidenceRetryDeadline}
+var soundEvidence = []evidenceKind{evidenceAllAttempts, evidencePlainDrops, evidenceUptime, evidenceRetryDeadline}
 
 // countingEvidence counts the copies that arrive, where soundEvidence asks only whether one did.
-var countingEvidence = []evidenceKind{
-	evidenceAllAttempts, evidenceCopyCounts, evidenceUptime, evidenceRetryDeadline, evidenceWindows, evidenceCoverEnds,
-}
+// The two are equal for trees with a merge.
+var countingEvidence = []evidenceKind{evidenceAllAttempts, evidenceCopyCounts, evidenceUptime, evidenceRetryDeadline}
 
 // timerEvidence holds only for channels that send on a timer.
-var timerEvidence = []evidenceKind{evidenceMissedAttempts, evidenceFailedWindows, evidenceMissedTicks}
+var timerEvidence = []evidenceKind{evidenceMissedAttempts, evidenceMissedTicks}
 
 // definitions is in the order of preference among equally successful estimators.
 var definitions = []definition{
@@ -60,25 +59,23 @@ var definitions = []definition{
 	{name: "missed_attempt", evidence: append([]evidenceKind{evidenceMissedAttempts}, soundEvidence...)},
 	{name: "split_view", evidence: append([]evidenceKind{evidenceSplits, evidenceMissedAttempts}, soundEvidence...)},
 	{name: "late_acceptance", evidence: append([]evidenceKind{evidencePostponements, evidenceMissedAttempts}, soundEvidence...)},
-	{name: "late_copies", evidence: append([]evidenceKind{evidenceMissedAttempts, evidenceFailedWindows}, countingEvidence...)},
+	{name: "late_copies", evidence: append([]evidenceKind{evidenceMissedAttempts}, countingEvidence...)},
 	{name: "signed_hour", evidence: append([]evidenceKind{evidenceSignedHour, evidenceCrash}, countingEvidence...)},
+	{name: "assumed_retry", evidence: []evidenceKind{evidenceAssumedRetry, evidenceAllAttempts, evidenceUptime}},
 	{name: "never_pull", evidence: []evidenceKind{evidenceRequests}},
-	{name: "window_drops", evidence: []evidenceKind{evidenceWindows}},
-	{name: "failed_windows", evidence: []evidenceKind{evidenceWindows, evidenceFailedWindows}},
-	{name: "cover_ends", evidence: []evidenceKind{evidenceCoverEnds}},
+	{name: "joint_timer", evidence: []evidenceKind{evidenceAllAttempts, evidenceMissedAttempts}},
 	{name: "missed_tick", evidence: slices.Concat(timerEvidence, countingEvidence)},
 	{name: "frequent_timer", evidence: slices.Concat(timerEvidence, countingEvidence), usesFrequency: true},
-	{name: "chained_windows", evidence: append([]evidenceKind{evidenceChainedFailures}, countingEvidence...)},
+	{name: "chained_failures", evidence: append([]evidenceKind{evidenceChainedFailures}, countingEvidence...)},
 	{name: "long_silence", evidence: append([]evidenceKind{evidenceSilence}, countingEvidence...)},
 	{name: "silent_end", evidence: append([]evidenceKind{evidenceSilence, evidenceSilentEnd}, countingEvidence...)},
 	{name: "busiest_sender", evidence: []evidenceKind{evidenceBusiest}},
-	{name: "mixed_retries", evidence: []evidenceKind{evidenceMixedRetries, evidenceAllAttempts, evidenceUptime}},
 	{name: "mark_ends", evidence: append([]evidenceKind{evidenceMarkEnds}, countingEvidence...)},
-	{name: "arrival_pattern", evidence: []evidenceKind{evidenceArrivalPattern, evidenceAllAttempts, evidenceCoverEnds}},
+	{name: "arrival_pattern", evidence: []evidenceKind{evidenceArrivalPattern, evidenceAllAttempts}},
 	{name: "linked_tips", evidence: []evidenceKind{evidenceLinkedTips}},
 	{name: "tree_rate", evidence: append([]evidenceKind{evidenceTreeRate}, countingEvidence...)},
-	{name: "returned_desk", evidence: []evidenceKind{evidenceReturns, evidenceAllAttempts, evidenceDrops, evidenceWindows, evidenceUptime}},
-	{name: "stopped_retries", evidence: []evidenceKind{evidenceStoppedRetries, evidenceReturns, evidenceAllAttempts, evidenceDrops, evidenceWindows}},
+	{name: "returned_desk", evidence: []evidenceKind{evidenceReturns, evidenceAllAttempts, evidencePlainDrops, evidenceUptime}},
+	{name: "stopped_retries", evidence: []evidenceKind{evidenceStoppedRetries, evidenceReturns, evidenceAllAttempts, evidencePlainDrops}},
 }
 
 // Result holds one estimator's guesses.
@@ -117,9 +114,8 @@ type analysis struct {
 	timer
 	postponement
 	markEndModel
-	windowModel
+	outcomeModel
 	arrivalModel
-	downtime
 	silenceModel
 	busiestScores scores
 	// absences is in ascending order of peer.
@@ -143,15 +139,15 @@ func Estimate(log *observation.Log, inspect Inspector) []Result {
 	a := &analysis{
 		network: view, uptime: view.measureUptime(), copyCounter: view.fitCopyCounter(broadcasts, dropsByRound),
 		abstentionScores: view.scoreAbstentions(), burstSpan: view.measureBurstSpan(broadcasts),
-		timer: view.measureTimer(broadcasts, dropsByRound), downtime: view.measureDowntime(), absences: view.listAbsences(),
+		timer: view.measureTimer(broadcasts, dropsByRound), absences: view.listAbsences(),
 	}
 	channels, starts := splitChannels(broadcasts)
 	a.assignTicks(channels)
-	a.fitWindowModel(summaries, broadcasts)
+	a.fitOutcomeModel(summaries, broadcasts)
 	a.fitArrivalModel(broadcasts)
 	a.fitSilenceModel(broadcasts)
 	a.busiestScores = a.scoreBusiest(broadcasts)
-	a.seriesScores = a.scoreSeries(broadcasts, a.addSeries)
+	a.seriesScores = a.scoreSeries(broadcasts)
 	a.learnPostponements(broadcasts)
 	results := make([]Result, len(definitions))
 	for index, defined := range definitions {
@@ -193,7 +189,7 @@ func (view *network) traceBroadcasts() ([]broadcast, []roundSummary) {
 
 	broadcasts := make([]broadcast, len(view.Messages))
 	for index, seen := range view.Messages {
-		broadcasts[index].Message, broadcasts[index].isMerged = seen, view.mergeLayer != 0
+		broadcasts[index].Message = seen
 		if index > 0 && view.Messages[index-1].Tag == seen.Tag {
 			broadcasts[index].predecessor = &broadcasts[index-1]
 			broadcasts[index-1].hasSuccessor = true
@@ -202,9 +198,6 @@ func (view *network) traceBroadcasts() ([]broadcast, []roundSummary) {
 	for _, attempts := range attemptsByRound {
 		for index, traced := range attempts {
 			sent := &broadcasts[index]
-			if sent.isMerged && !view.mayBeWindow(sent, traced) {
-				continue
-			}
 			if sent.attempts = append(sent.attempts, traced); traced.isCertain {
 				sent.rounds = append(sent.rounds, traced.round)
 			}
@@ -214,7 +207,6 @@ func (view *network) traceBroadcasts() ([]broadcast, []roundSummary) {
 		broadcasts[index].announcedRound = view.findAnnouncedRound(&broadcasts[index], spreads[index])
 		broadcasts[index].firstRound = view.findFirstRound(&broadcasts[index])
 	}
-	view.traceCopies(broadcasts)
 	return broadcasts, summaries
 }
 
@@ -222,7 +214,7 @@ func (view *network) traceBroadcasts() ([]broadcast, []roundSummary) {
 func (view *network) measureBurstSpan(broadcasts []broadcast) uint64 {
 	spans := []uint64{0}
 	for _, sent := range broadcasts {
-		if len(sent.rounds) > 0 && !sent.isMerged {
+		if len(sent.rounds) > 0 && !view.hasMerge() {
 			spans = append(spans, sent.rounds[len(sent.rounds)-1]-view.findBurstStart(sent.rounds))
 		}
 	}

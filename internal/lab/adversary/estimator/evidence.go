@@ -18,9 +18,7 @@ type broadcast struct {
 	announcedRound uint64
 	// delay is the rounds by which firstRound is behind the timer of its channel.
 	delay int
-	// isMerged: each attempt is a window, which ends with the attempt's round.
-	isMerged bool
-	tick     tick
+	tick  tick
 	// predecessor is the previous message of the channel, or nil.
 	predecessor  *broadcast
 	hasSuccessor bool
@@ -42,11 +40,12 @@ const (
 	evidenceSharedLayer
 	// Those to which the first attempt leads when it is propagated backward through honest batches and groups of
 	// parents. The trace starts at colluding leaves, and at honest members of the leaf pool that announce right after
-	// the release.
+	// the release. With a merge, this is the joint likelihood (joint.go).
 	evidenceFirstAttempt
 	// The same for all attempts.
 	evidenceAllAttempts
 	// Those whose copies colluders did not drop in the rounds in which the message came through.
+	// With a merge, it is the joint likelihood of a release that has no link to the merge, and part of evidenceAllAttempts.
 	evidenceDrops
 	// Those that were running in those rounds.
 	evidenceUptime
@@ -61,7 +60,7 @@ const (
 	// Those that never requested the message from a colluder.
 	evidenceRequests
 	// Those whose copies colluding first hops dropped while the message was overdue: behind its channel's timer, or at
-	// the start of its burst. It makes late_copies the strongest estimator against first-hop drops.
+	// the start of its burst. With a merge, those whose trees were likeliest to fail whole retry periods earlier.
 	evidenceMissedAttempts
 	// Those that had the bitmap under which the leaves and their parents could be drawn.
 	evidenceSplits
@@ -72,20 +71,14 @@ const (
 	evidenceCopyCounts
 	// Those that were not running from the end of the message's signed hour until shortly before its release.
 	evidenceSignedHour
-	// Those whose dropped rounds in a window explain its arrival, and the count and the rounds of its copies where
-	// colluders can link those to the release.
-	evidenceWindows
-	// Those whose trees continued behind a chain of colluders that reaches a thinned layer.
-	evidenceCoverEnds
-	// Those whose trees were dropped in the windows that must have failed, if a broadcast is whole retry periods behind
-	// its timer.
-	evidenceFailedWindows
+	// As evidenceDrops, but only for plain trees, whose traces do not include it.
+	evidencePlainDrops
 	// Those that were down when the channel skipped a tick of its timer. It makes missed_tick the strongest estimator
 	// against slow channels on a timer.
 	evidenceMissedTicks
 	// As evidenceAllAttempts, without the weak traces.
 	evidenceStrongTraces
-	// As evidenceFailedWindows, for a channel whose broadcasts each follow an acceptance.
+	// As evidenceMissedAttempts, for a channel with a merge whose broadcasts each follow an acceptance.
 	evidenceChainedFailures
 	// Those whose outages explain an unusually long interval of a channel, and the round in which it resumed.
 	evidenceSilence
@@ -93,13 +86,13 @@ const (
 	evidenceSilentEnd
 	// The peer whose downtime and dropped trees coincide with the fewest single tips. It is the same for every message.
 	evidenceBusiest
-	// Those whose dropped trees explain a single tip whose later retries are windows.
-	evidenceMixedRetries
+	// Those whose tree with a merge was likeliest to fail one retry period before the message was first seen.
+	evidenceAssumedRetry
 	// Those whose marks ended when a delayed channel resumed.
 	evidenceMarkEnds
 	// Those whose trees were dropped in just those rounds of a single tip's bursts in which no colluding leaf saw it.
 	evidenceArrivalPattern
-	// As evidenceArrivalPattern or evidenceWindows, summed over a series of single tips (series.go).
+	// As evidenceArrivalPattern and evidenceAllAttempts, summed over a series of single tips (series.go).
 	evidenceLinkedTips
 	// Those whose public tree rate suffices for the cells of a channel that were released in one round.
 	evidenceTreeRate
@@ -129,16 +122,14 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidencePostponements:   (*analysis).addPostponements,
 	evidenceCopyCounts:      (*analysis).addCopyCounts,
 	evidenceSignedHour:      (*analysis).addSignedHour,
-	evidenceWindows:         (*analysis).addWindows,
-	evidenceCoverEnds:       (*analysis).addCoverEnds,
-	evidenceFailedWindows:   (*analysis).addFailedWindows,
+	evidencePlainDrops:      (*analysis).addPlainDrops,
 	evidenceMissedTicks:     (*analysis).addMissedTicks,
 	evidenceStrongTraces:    (*analysis).addStrongTraces,
 	evidenceChainedFailures: (*analysis).addChainedFailures,
 	evidenceSilence:         (*analysis).addSilence,
 	evidenceSilentEnd:       (*analysis).addSilentEnd,
 	evidenceBusiest:         (*analysis).addBusiest,
-	evidenceMixedRetries:    (*analysis).addMixedRetries,
+	evidenceAssumedRetry:    (*analysis).addAssumedRetry,
 	evidenceMarkEnds:        (*analysis).addMarkEnds,
 	evidenceArrivalPattern:  (*analysis).addArrivalPattern,
 	evidenceLinkedTips:      (*analysis).addLinkedTips,
@@ -171,23 +162,42 @@ func (a *analysis) addSharedLayers(total scores, sent *broadcast) {
 	}
 }
 
+func (a *analysis) addTraces(total scores, traced attempt) {
+	switch {
+	case !a.hasMerge():
+		a.addSuspects(total, traced.byCrossing)
+	case traced.joint != nil:
+		traced.joint.addTo(total, -math.MaxFloat32)
+	default:
+		a.addLikelihoods(total, traced.round, a.outcomesByRound[traced.round].releases, 0)
+	}
+}
+
 func (a *analysis) addFirstAttempt(total scores, sent *broadcast) {
 	if len(sent.attempts) > 0 {
-		a.addSuspects(total, sent.attempts[0].byCrossing)
+		a.addTraces(total, sent.attempts[0])
 	}
 }
 
 func (a *analysis) addAllAttempts(total scores, sent *broadcast) {
 	for _, traced := range sent.attempts {
-		a.addSuspects(total, traced.byCrossing)
+		a.addTraces(total, traced)
+	}
+	a.addUnseenRetries(total, sent)
+}
+
+func (a *analysis) addPlainDrops(total scores, sent *broadcast) {
+	for _, traced := range sent.attempts {
+		if traced.isCertain {
+			total.addAll(traced.dropScores)
+		}
 	}
 }
 
 func (a *analysis) addDrops(total scores, sent *broadcast) {
-	for _, traced := range sent.attempts {
-		if traced.isCertain && !sent.isMerged {
-			total.addAll(traced.dropScores)
-		}
+	a.addPlainDrops(total, sent)
+	for _, round := range sent.rounds {
+		a.addLikelihoods(total, round, a.outcomesByRound[round].releases, 0)
 	}
 }
 

@@ -25,13 +25,14 @@ const (
 	minOtherLikelihood = 1e-9
 )
 
-// learningEvidence leaves out weak traces, windows and cover ends. A tree that colluders follow or
+// learningEvidence leaves out weak traces. A tree that colluders follow or
 // do not drop carries at most one of the many broadcasts of its time, but would count for each.
 var learningEvidence = []evidenceKind{evidenceStrongTraces, evidenceCopyCounts, evidenceUptime, evidenceRetryDeadline}
 
 // addStrongTraces is addAllAttempts for the traces of at least minLearnedProbability.
 func (a *analysis) addStrongTraces(total scores, sent *broadcast) {
 	for _, traced := range sent.attempts {
+		traced.joint.addTo(total, float32(math.Log1p(a.treeCount*minLearnedProbability)))
 		for index, found := range traced.byCrossing {
 			if found.probability >= minLearnedProbability {
 				a.addSuspects(total, traced.byCrossing[index:index+1])

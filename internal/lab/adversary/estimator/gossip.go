@@ -21,8 +21,8 @@ const (
 	// colluding leaf sees a burst or an attempt.
 	unseenBurstScore   = -1.5
 	unseenAttemptScore = -1.3
-	// unseenWindowScore is the same for the three leaves of a window.
-	unseenWindowScore = -0.5
+	// unseenPairScore is the same for a pair of leaves.
+	unseenPairScore = -0.5
 )
 
 // addFirstAnnouncer votes for the peer that announced first.
@@ -67,8 +67,8 @@ func (a *analysis) addRetryDeadline(total scores, sent *broadcast) {
 	if len(sent.rounds) == 0 {
 		return
 	}
-	if sent.isMerged {
-		a.addWindowDeadlines(total, sent)
+	if a.hasMerge() {
+		a.addMergedDeadlines(total, sent)
 		return
 	}
 	// The unseen attempts of the last burst may lie before or after the seen ones.
@@ -86,18 +86,19 @@ func (a *analysis) addRetryDeadline(total scores, sent *broadcast) {
 	})
 }
 
-// addWindowDeadlines is addRetryDeadline for windows, each of which is a whole burst. A retry may
-// wait for the sender's other windows, so both deadlines count from a release.
-func (a *analysis) addWindowDeadlines(total scores, sent *broadcast) {
+// addMergedDeadlines is addRetryDeadline for trees with a merge, each of which it takes for a whole burst. A retry may
+// wait for the sender's other trees, so both deadlines count from a release.
+func (a *analysis) addMergedDeadlines(total scores, sent *broadcast) {
 	getDeadlineMs := func(index int) int64 {
-		return a.getReleaseMs(sent.Message, sent.rounds[index]) + int64(a.Roster.Parameters.RetryDelayMs) - deadlineToleranceMs
+		return sent.ToMs(a.getRetryDeadline(sent.rounds[index]))
 	}
 	last := len(sent.rounds) - 1
+	isRetry := last > 0 && a.GetRoundStart(sent.rounds[last]) >= a.getRetryDeadline(sent.rounds[last-1])
 	a.addByAnnouncement(total, sent, func(announcedMs int64) float32 {
-		if last > 0 && announcedMs < getDeadlineMs(last-1) {
+		if isRetry && announcedMs < getDeadlineMs(last-1) {
 			return contradictionScore
 		}
-		return unseenWindowScore * min(max(float32(announcedMs-getDeadlineMs(last))/maxAnnounceDelayMs, 0), 1)
+		return unseenPairScore * min(max(float32(announcedMs-getDeadlineMs(last))/maxAnnounceDelayMs, 0), 1)
 	})
 }
 

@@ -1,7 +1,10 @@
 package estimator
 
 import (
+	"time"
+
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/lab/adversary/observation"
@@ -11,6 +14,9 @@ import (
 type network struct {
 	*observation.Log
 	schedule.Timetable
+	downtime
+	// schedules holds that of each roster.
+	schedules map[*roster.Roster]*schedule.Schedule
 	fanout    shape.Fanout
 	peerCount int
 	// mergeLayer is 0 if copies do not merge.
@@ -28,6 +34,15 @@ type network struct {
 func newNetwork(log *observation.Log) *network {
 	parameters, duties := log.Roster.Parameters, schedule.New(log.Roster)
 	view := &network{Log: log, Timetable: duties.Timetable, fanout: parameters.Fanout, peerCount: log.Roster.MemberCount()}
+	view.schedules = map[*roster.Roster]*schedule.Schedule{log.Roster: duties}
+	for _, update := range log.Updates {
+		view.schedules[update] = schedule.New(update)
+	}
+	extensions := map[uint64]time.Duration{}
+	for _, round := range log.Rounds {
+		extensions[round.Number] = time.Duration(round.SlotExtensionMs) * time.Millisecond
+	}
+	view.SetExtensionSource(func(roundStart clock.Network) time.Duration { return extensions[view.GetRound(roundStart)] })
 	view.mergeLayer = int(parameters.MergeLayer)
 	view.treeRounds = listTreeRounds(log)
 	view.treeCount = float64(view.peerCount) * float64(parameters.TreesPerRound)
@@ -39,7 +54,19 @@ func newNetwork(log *observation.Log) *network {
 	for layer := 1; layer <= view.fanout.LayerCount(); layer++ {
 		view.poolSizes[layer], view.meanBatchSizes[layer] = float64(duties.GetPoolSize(layer)), duties.GetMeanBatchSize(layer)
 	}
+	view.downtime = view.measureDowntime()
 	return view
+}
+
+func (view *network) hasMerge() bool { return view.mergeLayer != 0 }
+
+func (view *network) getSchedule(round uint64) *schedule.Schedule {
+	return view.schedules[view.GetRoster(round)]
+}
+
+// getRetryDeadline returns the earliest time at which a sender decides on a retry of its attempt in round.
+func (view *network) getRetryDeadline(round uint64) clock.Network {
+	return view.GetRetryStart(round).Add(roster.ToDuration(view.Roster.Parameters.RetryDelayMs) - deadlineToleranceMs*time.Millisecond)
 }
 
 // getCopyWidth returns the number of relays in layer under one root copy.
@@ -47,25 +74,21 @@ func (view *network) getCopyWidth(layer int) int { return view.fanout.Width(laye
 
 // getReleaseMs returns when the leaves of round release, in the time scale of seen.
 func (view *network) getReleaseMs(seen *observation.Message, round uint64) int64 {
-	return seen.ToMs(view.GetRoundStart(round).Add(view.TreeDuration()))
+	return seen.ToMs(view.GetSlot(round, view.fanout.LayerCount()).End)
 }
 
-// pools is the duty of one round.
+// pools is the duty of one round of plain trees.
 type pools struct {
 	colluderCounts [shape.MaxLayerCount + 1]int
-	leaves         observation.PeerSet
+	leaves         []roster.Index
 	parentGroups   parentGroups
 }
 
 func (view *network) listPools(round uint64) pools {
-	listed := pools{leaves: observation.NewPeerSet(view.peerCount)}
-	layers := view.ListPools(round)
-	listed.parentGroups = view.listParentGroups(round, layers)
+	listed, layers := pools{}, view.ListPools(round)
+	listed.leaves, listed.parentGroups = layers[len(layers)-1], view.listParentGroups(round, layers)
 	for index, members := range layers {
 		listed.colluderCounts[index+1] = countMatches(members, view.Colluders.Contains)
-	}
-	for _, leaf := range layers[len(layers)-1] {
-		listed.leaves.Add(leaf)
 	}
 	return listed
 }

@@ -61,7 +61,7 @@ func (a *analysis) computeHourShare(sent *broadcast, down absence) float64 {
 // computeReturnDensity returns the probability that a tip which waited through an outage is released in a round.
 // Its wait is uniform within an unknown limit, which is uniform on a logarithmic scale.
 func (a *analysis) computeReturnDensity(down absence, release uint64) float64 {
-	// A starting node awaits the longest window of its earlier process, and then the retry delay.
+	// A starting node awaits the longest tree of its earlier process, and then the retry delay.
 	minDelay := a.GetMaxTreeDuration() + roster.ToDuration(a.Roster.Parameters.RetryDelayMs)
 	wait := a.GetRoundStart(release).Sub(a.GetRoundStart(down.returnRound)) - minDelay
 	maxWait := outbox.ComputeDeferralSpread(a.Roster) + renewalDelay
@@ -76,13 +76,8 @@ func (a *analysis) addReturns(total scores, sent *broadcast) {
 	if sent.announcedRound == 0 {
 		return
 	}
-	// The first attempt that arrives can be the first tree of a burst, or a window.
-	start := sent.announcedRound
-	if sent.isMerged {
-		start = a.getWindowStart(start)
-	}
 	a.addOutageLikelihoods(total, func(down absence) float64 {
-		return a.computeReturnDensity(down, start) * a.computeHourShare(sent, down)
+		return a.computeReturnDensity(down, sent.announcedRound) * a.computeHourShare(sent, down)
 	})
 }
 
@@ -99,7 +94,7 @@ func (a *analysis) addStoppedRetries(total scores, sent *broadcast) {
 		}
 		a.addOutageLikelihoods(total, func(down absence) float64 {
 			isSilent := nextRound == 0 || down.returnRound != 0 && down.returnRound < nextRound
-			if !isSilent || down.stopRound < a.getWindowStart(round) || down.stopRound > round+retryRoundCount {
+			if !isSilent || down.stopRound < round || down.stopRound > round+retryRoundCount {
 				return 0
 			}
 			return 1 / float64(retryRoundCount)

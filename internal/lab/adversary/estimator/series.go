@@ -2,7 +2,6 @@ package estimator
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -38,12 +37,12 @@ func (view *network) listSeries(broadcasts []broadcast) (series [][]*broadcast) 
 }
 
 // scoreSeries returns the scores that addSeries gives to each series of several single tips, under the digest of each tip.
-func (a *analysis) scoreSeries(broadcasts []broadcast, addSeries func(scores, []*broadcast)) map[observation.Digest]scores {
+func (a *analysis) scoreSeries(broadcasts []broadcast) map[observation.Digest]scores {
 	series := slices.DeleteFunc(a.listSeries(broadcasts), func(tips []*broadcast) bool { return len(tips) == 1 })
 	totals := make([]scores, len(series))
 	runParallel(len(series), func(index int) {
 		totals[index] = make(scores, a.peerCount)
-		addSeries(totals[index], series[index])
+		a.addSeries(totals[index], series[index])
 	})
 	scoresByDigest := map[observation.Digest]scores{}
 	for index, tips := range series {
@@ -54,82 +53,16 @@ func (a *analysis) scoreSeries(broadcasts []broadcast, addSeries func(scores, []
 	return scoresByDigest
 }
 
-// listSizeLikelihoods returns the likelihood of the sightings of sent, by the size of its first burst and by sender.
-// Size 0 stands for a window. A first burst that fails is invisible, and a full burst or a window follows it.
-func (a *analysis) listSizeLikelihoods(sent *broadcast) [][]float64 {
-	window, windowScores, fullSize := *sent, make(scores, a.peerCount), a.burstSizes[0]
-	window.isMerged = true
-	a.addWindows(windowScores, &window)
-	windowLikelihood := a.computeWindowLikelihood(sent.listSightings(), a.getWindowStart(sent.firstRound)) / a.sightingShare
-	likelihoods := [][]float64{make([]float64, a.peerCount)}
-	for peer, score := range windowScores {
-		likelihoods[0][peer] = windowLikelihood * math.Exp(float64(score))
-	}
-	for size := 1; size <= fullSize; size++ {
-		patterns, likelihoodSum := a.listPatterns(sent, append([]int{size}, a.burstSizes[1:]...))
-		likelihoods = append(likelihoods, a.computePatternRatios(patterns, likelihoodSum))
-		for peer := range a.peerCount {
-			likelihoods[size][peer] *= likelihoodSum
-		}
-	}
-	for size := 1; size <= fullSize; size++ {
-		failureShare := math.Pow(1-(1-a.rootDropShare)*a.releaseShare, float64(size*a.fanout[0]))
-		for peer := range a.peerCount {
-			likelihoods[size][peer] += failureShare * (likelihoods[0][peer] + likelihoods[fullSize][peer]) / 2
-		}
-	}
-	return likelihoods
-}
-
-// addShrinkingBursts sums the likelihood of tips over all sequences of first bursts whose sizes never grow.
-func (a *analysis) addShrinkingBursts(total scores, tips []*broadcast) {
-	// sizeShares[peer][size] is the weight of the sequences that end with that size if peer is the sender.
-	sizeShares := make([][]float64, a.peerCount)
-	for _, peer := range a.suspects {
-		sizeShares[peer] = append(make([]float64, a.burstSizes[0]), 1)
-	}
-	for _, sent := range tips {
-		likelihoods := a.listSizeLikelihoods(sent)
-		for _, peer := range a.suspects {
-			shares, reachableShare, sum := sizeShares[peer], 0.0, math.SmallestNonzeroFloat64
-			for size := range slices.Backward(shares) {
-				reachableShare += shares[size]
-				shares[size] = reachableShare * likelihoods[size][peer]
-				sum += shares[size]
-			}
-			for size := range shares {
-				shares[size] /= sum
-			}
-			total[peer] += float32(math.Log(sum))
-		}
-	}
-}
-
-// hasBurst reports whether the first two sightings of sent are too close for a retry. A window is released only once.
-func (a *analysis) hasBurst(sent *broadcast) bool {
-	return len(sent.rounds) > 1 && sent.rounds[1]-sent.rounds[0] < uint64(a.Roster.Parameters.MaxBurstSize)
-}
-
-// addSeries adds the evidence of tips. Those that were released together count as one window.
+// addSeries adds the evidence of tips. Those that shared a tree with a merge count once.
 func (a *analysis) addSeries(total scores, tips []*broadcast) {
-	if a.mergeLayer == 0 || len(tips) == 1 {
-		for _, sent := range tips {
-			a.addArrivalPattern(total, sent)
-			a.addAllAttempts(total, sent)
-			a.addCoverEnds(total, sent)
+	for index, sent := range tips {
+		if a.hasMerge() && index > 0 && sent.firstRound == tips[index-1].firstRound {
+			continue
 		}
-		return
-	}
-	tips = slices.CompactFunc(slices.Clone(tips), func(one, other *broadcast) bool {
-		return one.announcedRound == other.announcedRound && !a.hasBurst(one) && !a.hasBurst(other)
-	})
-	a.addShrinkingBursts(total, tips)
-	for _, sent := range tips {
-		guessed := *sent
-		guessed.isMerged = !a.hasBurst(sent)
-		a.addDowntime(total, &guessed)
-		a.addAllAttempts(total, &guessed)
-		a.addCoverEnds(total, &guessed)
+		a.addArrivalPattern(total, sent)
+		if a.addAllAttempts(total, sent); a.hasMerge() {
+			a.addDowntime(total, sent)
+		}
 	}
 }
 

@@ -16,8 +16,8 @@ const (
 	minSilenceScore = -7
 	// minSilenceScale is the least number of rounds in which a longer silence becomes e times rarer.
 	minSilenceScale = 12
-	// resumptionScore is for a window that opens within resumptionRoundCount of a starting node's first decision.
-	// Each window that must have failed since adds failureScore.
+	// resumptionScore is for an attempt within resumptionRoundCount of a starting node's first decision.
+	// Each one that must have failed since adds failureScore.
 	resumptionScore      = 4
 	failureScore         = -1.5
 	resumptionRoundCount = 2
@@ -36,7 +36,7 @@ type silenceModel struct {
 func (a *analysis) fitSilenceModel(broadcasts []broadcast) {
 	var intervals []float64
 	for _, sent := range broadcasts {
-		if sent.isMerged && sent.predecessor != nil && sent.firstRound != 0 && sent.predecessor.firstRound != 0 {
+		if a.hasMerge() && sent.predecessor != nil && sent.firstRound != 0 && sent.predecessor.firstRound != 0 {
 			intervals = append(intervals, float64(sent.firstRound)-float64(sent.predecessor.firstRound))
 		}
 	}
@@ -74,10 +74,10 @@ func (model silenceModel) scoreSilence(from, until uint64) float32 {
 
 // addSilence favors the peers whose outages explain the interval since the predecessor.
 func (a *analysis) addSilence(total scores, sent *broadcast) {
-	if a.outages == nil || !sent.isMerged || sent.predecessor == nil || sent.firstRound == 0 || sent.predecessor.firstRound == 0 {
+	if a.outages == nil || sent.predecessor == nil || sent.firstRound == 0 || sent.predecessor.firstRound == 0 {
 		return
 	}
-	// A node that has started waits for a window of its earlier process, and for the retry delay.
+	// A node that has started waits for a tree of its earlier process, and for the retry delay.
 	startDelay := uint64((a.GetMaxTreeDuration() + roster.ToDuration(a.Roster.Parameters.RetryDelayMs)) / a.RoundDuration())
 	for _, peer := range a.suspects {
 		score, runningSince := float32(0), sent.predecessor.firstRound
@@ -95,9 +95,9 @@ func (a *analysis) addSilence(total scores, sent *broadcast) {
 	}
 }
 
-// scoreResumption returns how well the release of sent fits a first window that opened in round.
+// scoreResumption returns how well the release of sent fits a first attempt in round.
 func (view *network) scoreResumption(round uint64, sent *broadcast) float32 {
-	offset, period := int(view.getWindowStart(sent.firstRound)-round), view.countRetryRounds(sent.firstRound)
+	offset, period := int(sent.firstRound-round), view.countRetryRounds(sent.firstRound)
 	if offset < 0 || offset%period > resumptionRoundCount {
 		return 0
 	}
@@ -106,7 +106,7 @@ func (view *network) scoreResumption(round uint64, sent *broadcast) float32 {
 
 // addSilentEnd favors the peers that stopped soon after the last broadcast of a channel that is not full.
 func (a *analysis) addSilentEnd(total scores, sent *broadcast) {
-	if a.outages == nil || !sent.isMerged || sent.hasSuccessor || sent.firstRound == 0 || sent.Sequence >= a.Roster.Parameters.MaxChannelLength {
+	if a.outages == nil || sent.hasSuccessor || sent.firstRound == 0 || sent.Sequence >= a.Roster.Parameters.MaxChannelLength {
 		return
 	}
 	for _, peer := range a.suspects {

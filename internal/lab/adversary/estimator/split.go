@@ -51,6 +51,15 @@ func (evidence *splitEvidence) addColludingLeaves(leaf *ciphertext) {
 	}
 }
 
+// addMergeParents leaves out the twins, because a sender takes an absent one too.
+func (evidence *splitEvidence) addMergeParents(merged flowCell) {
+	for _, cell := range merged.receptions {
+		if cell.Relay == merged.receptions[0].Relay {
+			evidence.addRelay(cell.Parent, 1)
+		}
+	}
+}
+
 func (evidence *splitEvidence) addHonestLeaves(leaves *leafEvidence) {
 	for _, leaf := range leaves.announcers {
 		evidence.addRelay(leaf, leaves.probabilities[leaves.getBin(leaf)])

@@ -4,25 +4,21 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"treecast/internal/format/roster"
 )
 
 // A channel on a timer shows what did not arrive. A broadcast that is late by whole retry periods
-// had failed windows. A tick without a broadcast shows that its sender was down, which few peers are.
+// had failed attempts. A tick without a broadcast shows that its sender was down, which few peers are.
 const (
-	// maxWaitRoundCount is how long a window may wait for the sender's other windows.
-	maxWaitRoundCount = 5
+	// maxWaitRoundCount is how long a broadcast may wait for its round and for the sender's other trees.
+	maxWaitRoundCount = 2
 	// minConfirmationCount broadcasts that are all equally late show a missed tick rather than retries.
 	minConfirmationCount = 5
-	// maxRetryCount bounds the failed windows that are explained.
-	maxRetryCount = 5
 	// runningScore is the score, for each missed tick, of a peer that ran then. minGapScore bounds their sum.
 	runningScore = -4
 	minGapScore  = -6
 )
 
-// tick is a broadcast's position on its channel's timer. Its rounds are those in which windows end.
+// tick is a broadcast's position on its channel's timer.
 type tick struct {
 	// missedRounds are the ticks without a broadcast since the predecessor's.
 	missedRounds []uint64
@@ -35,7 +31,7 @@ func (view *network) measureTickSpacing(channels [][]broadcast) float64 {
 	var intervals []float64
 	for _, channel := range channels {
 		for _, sent := range channel[1:] {
-			if sent.isMerged && sent.firstRound != 0 && sent.predecessor.firstRound != 0 {
+			if view.hasMerge() && sent.firstRound != 0 && sent.predecessor.firstRound != 0 {
 				intervals = append(intervals, float64(sent.firstRound)-float64(sent.predecessor.firstRound))
 			}
 		}
@@ -53,28 +49,17 @@ func (view *network) measureTickSpacing(channels [][]broadcast) float64 {
 	return float64(spacing) / float64(view.RoundDuration())
 }
 
-// countRetryRounds returns the rounds from the end of a failed window to that of the next one, which ends with release.
-func (view *network) countRetryRounds(release uint64) int {
-	parameters := view.Roster.Parameters
-	stride := 1
-	if index, exists := slices.BinarySearch(view.treeRounds, release); exists && index > 0 {
-		stride = int(release - view.treeRounds[index-1])
-	}
-	wait := view.TreeDuration() + roster.ToDuration(parameters.RetryDelayMs-deadlineToleranceMs)
-	return stride * int(math.Ceil(float64(wait)/float64(view.RoundDuration())/float64(stride)))
-}
-
-// countRetries returns the failed windows that explain a delay, or 0 if none do.
+// countRetries returns the failed attempts that explain a delay, or 0 if none do.
 func (view *network) countRetries(release uint64, lateRoundCount int) int {
 	period := view.countRetryRounds(release)
 	count := (lateRoundCount + 1) / period
-	if count <= maxRetryCount && lateRoundCount-count*period <= maxWaitRoundCount+count {
+	if count <= maxRetryCount && lateRoundCount-count*period < maxWaitRoundCount+count {
 		return count
 	}
 	return 0
 }
 
-// assignTicks sets the tick of each merged broadcast. Delays only make a broadcast later, so the
+// assignTicks sets the tick of each broadcast with a merge. Delays only make a broadcast later, so the
 // earliest of the remaining broadcasts gives the phase. It stands for colluders that know the timer.
 func (view *network) assignTicks(channels [][]broadcast) {
 	spacing := view.measureTickSpacing(channels)
@@ -82,7 +67,7 @@ func (view *network) assignTicks(channels [][]broadcast) {
 		var timed []*broadcast
 		var phases []float64
 		for index, sent := range channel {
-			if spacing > 0 && sent.isMerged && sent.firstRound != 0 {
+			if spacing > 0 && sent.firstRound != 0 {
 				timed = append(timed, &channel[index])
 				phases = append(phases, float64(sent.firstRound)-spacing*float64(sent.Sequence))
 			}
@@ -104,25 +89,13 @@ func (view *network) assignTicks(channels [][]broadcast) {
 	}
 }
 
-// addFailedWindows favors the peers whose trees were dropped in the windows that must have failed.
-func (a *analysis) addFailedWindows(total scores, sent *broadcast) {
-	if !sent.isMerged || sent.tick.lateRoundCount <= 0 {
-		return
-	}
-	for count := range a.countRetries(sent.firstRound, sent.tick.lateRoundCount) {
-		release := sent.firstRound - uint64((count+1)*a.countRetryRounds(sent.firstRound))
-		a.addWindow(total, release, nil, a.failureLikelihoods)
-	}
-}
-
 // addMissedTicks favors the peers that were down at the ticks without a broadcast, or had just started.
 func (a *analysis) addMissedTicks(total scores, sent *broadcast) {
 	if len(sent.tick.missedRounds) == 0 {
 		return
 	}
 	gap, readyRoundCount := make(scores, a.peerCount), uint64(readyDelayMs/a.RoundDuration().Milliseconds())
-	for _, release := range sent.tick.missedRounds {
-		start := a.getWindowStart(release)
+	for _, start := range sent.tick.missedRounds {
 		for _, peer := range a.suspects {
 			if !a.isDown(peer, start+2) && !a.isDown(peer, start-2) && !a.isDown(peer, start-readyRoundCount) {
 				gap[peer] = max(gap[peer]+runningScore, minGapScore)

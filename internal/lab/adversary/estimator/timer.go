@@ -3,6 +3,7 @@ package estimator
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"treecast/internal/format/roster"
@@ -61,8 +62,10 @@ func (view *network) findAnnouncedRound(sent *broadcast, announced spread) uint6
 	if announced.firstMs == math.MaxUint32 || len(view.Rounds) == 0 {
 		return 0
 	}
-	base := view.Rounds[0].Number
-	return base + uint64(max(announced.firstMs+announceDelayMs-view.getReleaseMs(sent.Message, base), 0)/view.RoundDuration().Milliseconds())
+	index := sort.Search(len(view.Rounds), func(index int) bool {
+		return view.getReleaseMs(sent.Message, view.Rounds[index].Number) > announced.firstMs+announceDelayMs
+	})
+	return view.Rounds[max(index-1, 0)].Number
 }
 
 // measureSpacing returns the rounds between the broadcasts of a channel: the median of
@@ -145,7 +148,11 @@ func (a *analysis) listExplanations(sent *broadcast) (explanations []explanation
 
 // addMissedAttempts favors the peers whose copies were dropped while the message was overdue.
 func (a *analysis) addMissedAttempts(total scores, sent *broadcast) {
-	if sent.delay == 0 || sent.delay >= maxDelayRounds || sent.isMerged {
+	if a.hasMerge() {
+		a.addFailures(total, a.listLateAttempts(sent))
+		return
+	}
+	if sent.delay == 0 || sent.delay >= maxDelayRounds {
 		return
 	}
 	failureByDropCount := make([]float64, a.fanout[0]+1)

@@ -52,7 +52,7 @@ func (view *network) measureUptime() uptime {
 }
 
 func (a *analysis) addUptime(total scores, sent *broadcast) {
-	if sent.isMerged {
+	if a.hasMerge() {
 		a.addDowntime(total, sent)
 		return
 	}
@@ -80,7 +80,7 @@ func (a *analysis) addCrashes(total scores, sent *broadcast) {
 	// stops and starts extend a peer's uptime by a round at either end.
 	stopRound := sent.rounds[len(sent.rounds)-1] + countRounds(uint32(observation.AcceptanceDelay.Milliseconds())) + 2
 	a.addCoincidences(total, a.stops, stopRound, stopRound+a.burstSpan)
-	// A starting node also waits for the longest window of its earlier process.
+	// A starting node also waits for the longest tree of its earlier process.
 	round := sent.rounds[0]
 	a.addCoincidences(total, a.starts, round-countRounds(parameters.RetryDelayMs+readyDelayMs)-2,
 		round-countRounds(parameters.RetryDelayMs)-1)

@@ -69,7 +69,7 @@ func TestPositiveControls(t *testing.T) {
 		{"frequent-sender", "frequent_sender", "combined"},
 		{"stopping-desks", "silent_end", "root_copies"},
 		{"stopped-acceptance", "mark_ends", "root_copies"},
-		{"long-bursts", "arrival_pattern", "mixed_retries"},
+		{"long-bursts", "arrival_pattern", "combined"},
 		{"parallel-trees", "tree_rate", "root_copies"},
 		{"linked-tips", "linked_tips", "arrival_pattern"},
 		{"returned-desk", "returned_desk", "combined"},

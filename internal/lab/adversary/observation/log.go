@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -53,12 +54,32 @@ type Round struct {
 	Hops   []Hop  `json:"hops"`
 	// Present holds the peers from which some colluder got a packet or a frame.
 	Present PeerSet `json:"present"`
+	// SlotExtensionMs is the highest that a colluder had when the round began.
+	SlotExtensionMs int32 `json:"slot_extension_ms,omitempty"`
 	// Early holds the peers to which colluders sent this round's availability bitmap just
 	// before it began, and Absence that bitmap's relays. Only the simulator records them.
 	Early   PeerSet          `json:"early,omitempty"`
 	Absence schedule.Absence `json:"absence,omitempty"`
 	// Marks are aimed at the first acceptance check of this round's attempts. Only the simulator records them.
 	Marks []Mark `json:"marks,omitempty"`
+}
+
+// ListCells returns the cells of layer, in the order of their inputs.
+func (round *Round) ListCells(layer int) []Cell {
+	findStart := func(layer int) int {
+		return sort.Search(len(round.Cells), func(index int) bool { return int(round.Cells[index].Layer) >= layer })
+	}
+	return round.Cells[findStart(layer):findStart(layer+1)]
+}
+
+// ListHops returns the hops of body to layer.
+func (round *Round) ListHops(layer int, body Digest) []Hop {
+	start, _ := slices.BinarySearchFunc(round.Hops, Hop{Layer: uint8(layer), Body: body}, compareHops)
+	end := start
+	for end < len(round.Hops) && round.Hops[end].Body == body {
+		end++
+	}
+	return round.Hops[start:end]
 }
 
 // Mark says that the colluder Relay tried to make an acceptance check of Peer fail.
@@ -85,21 +106,17 @@ type Cell struct {
 	// ReceivedMs counts from the start of the round.
 	ReceivedMs int32 `json:"received_ms"`
 	Layer      uint8 `json:"layer"`
-	// Delay is the rounds by which the parent's duty is earlier, and ChildDelay those by which the child's is later.
-	Delay      uint8 `json:"delay,omitempty"`
-	ChildDelay uint8 `json:"child_delay,omitempty"`
 	// RepeatCount is how often the parent sent it again, as when it carries two copies that merge.
 	RepeatCount uint8 `json:"repeats,omitempty"`
 }
 
-// Hop is a child of a Cell. It belongs to the child's round, which is Delay rounds after the Cell's.
+// Hop is a child of a Cell.
 type Hop struct {
 	Body  Digest       `json:"body,string"`
 	Relay roster.Index `json:"relay"`
 	Child roster.Index `json:"child"`
 	// Layer is the child's.
 	Layer uint8 `json:"layer"`
-	Delay uint8 `json:"delay,omitempty"`
 	// IsSent is false if the colluder dropped the cell.
 	IsSent bool `json:"is_sent"`
 }

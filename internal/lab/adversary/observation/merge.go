@@ -107,6 +107,7 @@ func (collector *Collector) mergeRound(update roundUpdate) error {
 	}
 	collector.updateRound(update.Number, func(round *Round) {
 		round.Cells, round.Hops = append(round.Cells, update.Cells...), append(round.Hops, update.Hops...)
+		round.SlotExtensionMs = max(round.SlotExtensionMs, update.SlotExtensionMs)
 		for _, peer := range update.Present {
 			round.Present.Add(roster.Index(peer))
 		}

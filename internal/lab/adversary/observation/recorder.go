@@ -36,6 +36,8 @@ type recorder struct {
 	// present belongs to presentRound.
 	present      PeerSet
 	presentRound uint64
+	// extensions holds the slot extensions of the latest rounds, by their number modulo its length.
+	extensions [64]time.Duration
 }
 
 // linkDelay is half of the round trip from a colluder's Hello to the Status that answers it.
@@ -63,23 +65,32 @@ func (collector *Collector) WrapCore(core node.Core, config node.Config) node.Co
 			collector.updateRound(number, func(round *Round) { round.Marks = append(round.Marks, mark) })
 		})
 	}
-	return &recorder{
+	created := &recorder{
 		Core: core, collector: collector, config: config, codec: onion.NewCodec(config.Roster, config.HeaderCipher),
 		timetable: schedule.NewTimetable(config.Roster.Parameters), peers: map[wire.LinkID]roster.Index{},
 		shortIDs: newShortIDTable(), delays: map[wire.LinkID]*linkDelay{},
 	}
+	created.timetable.SetExtensionSource(func(roundStart clock.Network) time.Duration {
+		return created.extensions[created.timetable.GetRound(roundStart)%uint64(len(created.extensions))]
+	})
+	return created
 }
 
 // recordContact advances the time and notes that peer is running.
 func (recorder *recorder) recordContact(now clock.Local, peer roster.Index) {
-	if now >= recorder.clockRefreshAt {
-		recorder.clockRefreshAt = now.Add(clockRefreshInterval)
-		recorder.clockOffset = recorder.GetStatus(now).Time.Network.Sub(clock.Network(now))
-		recorder.shortIDs.expire(now)
-	}
 	recorder.now = clock.Network(now).Add(recorder.clockOffset)
-	if number := recorder.timetable.GetRound(recorder.now); recorder.present == nil || number != recorder.presentRound {
-		recorder.collector.updateRound(number, func(round *Round) { recorder.present, recorder.presentRound = round.Present, number })
+	if recorder.present == nil || recorder.timetable.GetRound(recorder.now) != recorder.presentRound || now >= recorder.clockRefreshAt {
+		status := recorder.GetStatus(now)
+		recorder.now, recorder.clockOffset = status.Time.Network, status.Time.Network.Sub(clock.Network(now))
+		recorder.clockRefreshAt = now.Add(clockRefreshInterval)
+		recorder.shortIDs.expire(now)
+		if number := recorder.timetable.GetRound(recorder.now); recorder.present == nil || number != recorder.presentRound {
+			recorder.extensions[number%uint64(len(recorder.extensions))] = status.SlotExtension
+			recorder.collector.updateRound(number, func(round *Round) {
+				recorder.present, recorder.presentRound = round.Present, number
+				round.SlotExtensionMs = max(round.SlotExtensionMs, int32(status.SlotExtension.Milliseconds()))
+			})
+		}
 	}
 	recorder.present.Add(peer)
 }
@@ -168,10 +179,14 @@ func (recorder *recorder) HandleFrame(now clock.Local, link wire.LinkID, frame *
 // a leaf, which removes the errors of the clocks and the queues. Otherwise it returns sentAt.
 func (recorder *recorder) estimatePushTime(pushed wire.Push, sentAt clock.Network) clock.Network {
 	const maxLinkCount, maxError = 32, 100 * time.Millisecond
+	if (pushed.ForwardCount+1)*maxLinkCount < gossip.GetLeafCopyCount(recorder.config.Roster) {
+		return sentAt
+	}
 	timetable := recorder.timetable
-	releaseAt := timetable.GetRoundStart(timetable.GetRound(sentAt.Add(maxError - timetable.TreeDuration()))).Add(timetable.TreeDuration())
-	if sentAt.Sub(releaseAt) <= maxError && (pushed.ForwardCount+1)*maxLinkCount >= gossip.GetLeafCopyCount(recorder.config.Roster) {
-		return releaseAt
+	for round := timetable.GetRound(sentAt.Add(-timetable.GetMaxTreeDuration())); round <= recorder.presentRound; round++ {
+		if releaseAt := timetable.GetSlot(round, recorder.config.Roster.Parameters.Fanout.LayerCount()).End; sentAt.Sub(releaseAt).Abs() <= maxError {
+			return releaseAt
+		}
 	}
 	return sentAt
 }

@@ -39,10 +39,11 @@ type streamHeader struct {
 }
 
 type roundUpdate struct {
-	Number  uint64
-	Cells   []Cell
-	Hops    []Hop
-	Present []uint32
+	Number          uint64
+	Cells           []Cell
+	Hops            []Hop
+	Present         []uint32
+	SlotExtensionMs int32
 }
 
 type messageUpdate struct {
@@ -93,7 +94,7 @@ func (stream *streamer) Tick(now clock.Local) {
 func (stream *streamer) flush(now clock.Local) {
 	batch := streamBatch{Header: stream.header, WrittenAt: now}
 	for number, round := range stream.collector.rounds {
-		update := roundUpdate{Number: number, Cells: round.Cells, Hops: round.Hops}
+		update := roundUpdate{Number: number, Cells: round.Cells, Hops: round.Hops, SlotExtensionMs: round.SlotExtensionMs}
 		for index, word := range round.Present {
 			for ; word != 0; word &= word - 1 {
 				update.Present = append(update.Present, uint32(32*index+bits.TrailingZeros32(word)))
