@@ -15,6 +15,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [New tips during a long catch-up](history-and-live-traffic.md)
 - [A silent loss behind the live stream](history-behind-the-live-stream.md)
 - [Inbox storage](inbox-storage.md)
+- [Writing less to the disk](disk-writes.md)
 - [Suspicions about gossip, the pool and the log that were no bugs](leads-of-the-inbox.md)
 - [A stall of `forward` that did not recur](stall-of-forward.md)
 - [Failed reads, slow reads, the retention clock and the gap table](log-reads-and-retention.md)

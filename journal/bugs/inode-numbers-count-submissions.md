@@ -21,3 +21,15 @@ once it has run for two thirds of a second per request.
 **Tests.** `TestFilesThatAnIdleOutboxCreatesDoNotShowTheNumberOfWrites` and `TestBurstOfRequestsAddsNoFilesToTheOutboxInTheLongRun`. Only the first fix was run on Btrfs.
 
 **Cost.** 1.5 more empty files a second, without a sync.
+
+## The change counter
+
+The outbox is now [overwritten in place](../disk-writes.md), so no write creates a file, and the empty files and their tests are gone.
+
+But an inode also counts the writes of its file. After 50 and 70 overwrites, `debugfs` showed the versions 52 and 72 on ext4 (Linux 7.3), and Btrfs the same sequences.
+The nonce file was always overwritten in place, so its count less the uptime in seconds gave the requests in earlier releases too.
+
+**Fix.** Each process draws a probability for each of the two files, and precedes a scheduled write by a decoy of one byte with that probability. The count is then uniform over a range as large as the uptime,
+so by calculation a tip shows in about 3 of as many cases as the desk has run seconds. Repaying each request by an omitted decoy was rejected, because ext4 merges the writes within a tick of its clock.
+
+**Test.** `TestChangeCountersOfTheInodesDoNotCountRequests`.

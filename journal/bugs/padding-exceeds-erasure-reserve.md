@@ -9,3 +9,5 @@ An independent test of the clients found this variant of [an earlier bug](full-d
 **Tests.** `TestErasureOmitsAFurtherBlockOfPaddingThatHasNoRoom` and `TestFullDiskKeepsNoTraceOfASender/PaddingNeedsAFurtherBlock`.
 
 **Cost.** The file then shows the exact number of receipts, instead of that there are over 128.
+
+The outbox now [pads its own body](../disk-writes.md#the-outbox), and the test is `TestFullDiskAllowsEveryErasureButNoLargerBody`.

@@ -10,3 +10,5 @@ covered only a fixed number of restarts.
 **Tests.** `TestFullDiskAllowsAnErasureButNoNewRecord` and `TestErasureOmitsPaddingThatHasNoRoom`.
 
 **Cost.** The size of such a file shows how many sealed receipts it has.
+
+The outbox now [pads its own body](../disk-writes.md#the-outbox), and the test is `TestFullDiskAllowsEveryErasureButNoLargerBody`.

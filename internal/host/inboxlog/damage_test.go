@@ -258,7 +258,7 @@ func TestPowerLossAfterRestartWithUnsyncedManifest(t *testing.T) {
 				return nil
 			})
 			allowRetention(store.Log(), clock.Network(2*time.Hour))
-			advanceTime(time.Hour)
+			advanceTime(time.Minute)
 			killStore(t, store, files)
 			store = openStore(t, testDirectory, options)
 			require.Equal(t, "segment count", len(files.FindPaths(segmentSuffix)), 0)

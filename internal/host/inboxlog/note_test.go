@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/require"
 
 	"treecast/internal/core/inbox"
@@ -159,6 +160,23 @@ func TestDamagedSectorAfterAPowerFailureCostsNoKey(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCommitThatIsDamagedJustAfterItsSyncKeepsItsKeys(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		damaged := appendMessages(disk.Log(), 1, 100)[0]
+		advanceTime(indexSyncDelay / 2)
+		cursor := disk.EndCursor()
+		disk.loseUnsyncedData()
+		disk.files.ModifyFile(disk.files.FindPaths(segmentSuffix)[0], func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
+		disk.Store = openStore(t, testDirectory, disk.options)
+		var violation error
+		if _, isLogged := findKey(t, disk.Log(), getKey(disk.Log(), damaged)); !isLogged {
+			_, violation = disk.ResolveCursor(cursor)
+			require.Error(t, violation, ErrUnknownCursor)
+		}
+		knownbug.ExpectFailure(t, "destroyed-entry-is-delivered-again", violation)
+	})
 }
 
 // The first attempt has a note, so the second one puts the last record at another offset.
