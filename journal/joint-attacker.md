@@ -147,17 +147,32 @@ thus have permitted 45 tips. It now lowers the length, unless the roster also ha
 
 ## The model beside the simulator
 
-Each is one simulated run of seed 1, with 10 + 2 layers. The model takes the run's time of gossip.
+Each is one simulated run of seed 1, before senders skipped attempts. The model takes the run's time of gossip.
 
-| Case | Figure | Model | Simulated |
-|---|---|---|---|
-| `peak`, 2,000 desks | p50, p99 | 3.23, 4.57 s | 3.25, 4.57 s |
-| | Ingress per payload byte | 3.53 | 3.55 |
-| `peak`, 1,000 desks | p50, p99 | 3.17, 4.55 s | 3.23, 4.20 s |
-| | Cells, with the droppers left out | 3.82 Mbit/s | 3.63 Mbit/s |
-| `no-directory`, 1,000 desks | First attempts that arrive | 8.5% | 8.7% of 275 |
-| | p50, p99 | 32 s, over 120 s | 24, 183 s |
-| `quiet`, 1,000 desks | p99 | 11.9 s | 11.7 s |
+| Case | Layers | Figure | Model | Simulated |
+|---|---|---|---|---|
+| `peak`, 2,000 desks | 10 + 2 | p50, p99 | 3.23, 4.57 s | 3.25, 4.57 s |
+| | | Ingress per payload byte | 3.53 | 3.55 |
+| | 11 + 1 | p50, p99 | 3.21, 4.43 s | 3.23, 4.73 s |
+| | | Cells, with the droppers left out | 3.02 Mbit/s | 2.87 Mbit/s |
+| `peak`, 1,000 desks | 10 + 2 | p50, p99 | 3.17, 4.55 s | 3.23, 4.20 s |
+| | | Cells | 3.82 Mbit/s | 3.63 Mbit/s |
+| `no-directory`, 1,000 desks | 10 + 2 | First attempts that arrive | 8.5% | 8.7% of 275 |
+| | | p50, p99 | 32 s, over 120 s | 24, 183 s |
+| | 11 + 1 | First attempts that arrive | 6.6% | 7.6% of 275 |
+| `quiet`, 1,000 desks | 10 + 2 | p99 | 11.9 s | 11.7 s |
+
+With the skips, the model's p99 is 7.5, 5.4, 4.6 and 4.1 s among 1,000, 2,000, 3,000 and 50,000 desks.
+
+The scripted joint attacker was run against 693 timed channels of 12 tips among 1,000 desks, with the model's best policy and withholding:
+
+| | Model | Simulated |
+|---|---|---|
+| Nats per attempt from the count at the leaves | 0.057 | 0.053 |
+| From failures | 0.017 | 0.005 |
+| Named | 4.4% | 2.3% (upper end 3.8) |
+
+So the budget is not optimistic there. Its attacker also uses uptime, the retry deadline and a corrupt monitor. The gap in the failures is not explained.
 
 The p99 of these sizes is a round above the median, because 2 to 3% of the tips wait behind their desk's previous one. The model's queue is
 stationary, which overstates the wait when a load of 10 s overloads the busiest desks.
@@ -181,7 +196,7 @@ with bursts of two, which `ComputeBurstLimit` already derives. Among 100, four a
 - **The deferral** hides a tip among about 72 returning desks, which takes 29 hours among 250. It needs a cap, and such tips must leave the promise.
 - **A sender must be able to draw itself.** Avoiding that reveals 0.01 bits among 1,000 desks and 0.04 among 250, over a quarter of the other evidence.
 - **The busiest desk** sends 3.7% of the peak's tips among 250 desks, and 6% among 100. Guessing it alone nearly uses the 5%.
-- **[Rare retries](bugs/rare-retries-are-named.md)** stay within 5% among 250 desks only if 2% of the attempts fail anyway.
+- **[Rare retries](bugs/rare-retries-are-named.md)** need skips of 2% of the first attempts among 250 desks, which puts a retry into the p99.
 - **Without a monitor,** 7% of the attempts arrive, against 39% of today's small tree. A small network usually has one directory, so its loss matters more.
 - **The pools overlap.** A round has about 4 duties per desk, and the deep pools have 48 to 140 relays, so their share of colluders varies. The model takes layers
   to be independent, so simulate before promising.

@@ -7,7 +7,7 @@ Known since [the account was stored](../restored-outbox.md).
 **Fix.** After a crash, each anonymous channel with an unlisted tip is charged one further window, which is as much as it sends in a round. A single tip's lost count of trees no longer matters, because it
 [travels in windows](short-outage-names-sender.md) after every restart. A restored disk ends all channels.
 
-**Test.** `TestCrashBeforeTheNextWriteLosesNoChargeOfAWindow`.
+**Test.** `TestCrashBeforeTheNextWriteLosesNoChargeOfAnAttempt`.
 
 **Cost.** 0.03 of 3.6 bits among 1,000 desks, for each such crash. A deferred tip pays that too, because the deferral is not stored, so six crashes cost a channel one tip.
 

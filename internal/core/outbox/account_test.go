@@ -250,7 +250,7 @@ func TestLongQueueOfAChannelIsNotDeferred(t *testing.T) {
 	}
 }
 
-func TestCrashBeforeTheNextWriteLosesNoChargeOfAWindow(t *testing.T) {
+func TestCrashBeforeTheNextWriteLosesNoChargeOfAnAttempt(t *testing.T) {
 	f := newMeteredFixture(t, 1000, 1000)
 	sent := f.submit("a")
 	f.runUntil(burstSize)
@@ -267,7 +267,7 @@ func TestCrashBeforeTheNextWriteLosesNoChargeOfAWindow(t *testing.T) {
 	}
 }
 
-func TestCrashesChargeNoWindowOfAListedBroadcast(t *testing.T) {
+func TestCrashesChargeNoAttemptOfAListedBroadcast(t *testing.T) {
 	f := newMeteredFixture(t, 1000, 1000)
 	f.publishCheckpoint(f.submitAndReturn("a"))
 	f.runUntil(decisionRound)

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/leak"
 	"treecast/internal/format/roster"
 )
 
@@ -63,6 +64,10 @@ const (
 )
 
 func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latencyModel {
+	skipShare := 0.0
+	if design.Parameters.MergeLayer != 0 {
+		skipShare = leak.ComputeSkipShare(design.getLeakTree(), roster.NewLeakNetwork(design.Network.PeerCount, design.Network.getRelayShare(), roster.PromisedEligibleShare))
+	}
 	if adversaryDrops && traffic != TrafficConversation {
 		design = design.settle()
 	}
@@ -75,6 +80,7 @@ func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latenc
 	if traffic == TrafficConversation && adversaryDrops {
 		model.success = design.computeCovertSuccess()
 	}
+	model.success *= 1 - skipShare // Only first attempts are skipped, but few tips have others.
 	if traffic == TrafficQuiet {
 		model.roundSeconds *= float64(parameters.GetQuietStride())
 	}
