@@ -10,8 +10,8 @@ import (
 const (
 	// capacityHorizon is the time constant of the uplink's shares.
 	capacityHorizon = 5 * time.Second
-	// Until tips have taken priorShare of the uplink, the node assumes that it uploads about one copy of each.
-	priorShare = 0.05
+	// Until tips have taken priorShare of the uplink, the node assumes that the relays alone upload them to all members.
+	priorShare = 0.02
 	// Even if cells fill the uplink, minTipShare of it is reported, so that a few tips pass.
 	minTipShare = 0.05
 
@@ -28,8 +28,9 @@ const (
 // capacityMeter estimates the bytes of new tips per second at which this node would be saturated. That is what cells and control
 // traffic leave of the uplink, divided by the copies that the node uploads of each tip. It is known before any overload.
 type capacityMeter struct {
-	uplink   *uplink.Budget
-	byteRate float64
+	uplink          *uplink.Budget
+	byteRate        float64
+	membersPerRelay float64
 	// The shares of the uplink are moving averages. arrivedShare is what one copy of each tip would take.
 	controlShare, tipShare, arrivedShare float64
 	recentTipShare                       float64
@@ -55,7 +56,7 @@ func (meter *capacityMeter) update(elapsed time.Duration, arrivedSize float64, h
 	addSample(&meter.arrivedShare, arrivedSize/uplinkRate, capacityHorizon)
 	addSample(&meter.arrivedRate, arrivedSize, rateHorizon)
 
-	copyCount := max((meter.tipShare+priorShare)/(meter.arrivedShare+priorShare), 1)
+	copyCount := max((meter.tipShare+priorShare*meter.membersPerRelay)/(meter.arrivedShare+priorShare), 1)
 	meter.byteRate = uplinkRate * max(1-meter.controlShare, minTipShare) / copyCount
 	if meter.updateLimit(elapsed, hasBacklog); meter.measuredLimit > meter.byteRate {
 		meter.measuredLimit = 0

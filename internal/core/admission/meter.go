@@ -117,6 +117,7 @@ func NewMeter(members *roster.Roster, treeDuration time.Duration, budget *uplink
 func (meter *Meter) SetRoster(members *roster.Roster, treeDuration time.Duration) {
 	lag := roster.ToDuration(members.Parameters.RoundMs)/2 + treeDuration + spreadDuration - surveyDelay
 	meter.members, meter.admitted = members, slices.Repeat([]float64{meter.probability}, max(int(lag/updateInterval), 1))
+	meter.relay.membersPerRelay = float64(members.ActiveCount()) / float64(max(members.RelayCount(), 1))
 	meter.updateCapacity()
 }
 

@@ -128,6 +128,25 @@ func TestNewMessageAndItsPredecessorsDoNotWaitForTheHistory(t *testing.T) {
 	}
 }
 
+// They are accepted after the peer's return, and so are due as soon as new ones.
+func TestLastMessagesOfALongHistoryAreFetchedFirst(t *testing.T) {
+	const historyCount = 6000
+	n := newNetwork(t)
+	returning, last := n.peers[0], n.signSingles(200)
+	n.cutOff(returning)
+	n.fillHistory(historyCount)
+	n.release(n.getDirectory(), last...)
+	n.run(5 * time.Second)
+	n.start(0)
+	n.run(20 * time.Second)
+	n.assertLogEnds(n.peers, historyCount+len(last))
+	for _, expected := range last {
+		if position, _ := returning.log.GetPosition(returning.Inbox.GetKey(expected.Fingerprint())); position > historyCount/4 {
+			t.Fatalf("a message of the last 5 s is entry %d of the log; expected at most %d", position, historyCount/4)
+		}
+	}
+}
+
 func TestCatchUpFinishesWithOneHonestNeighbor(t *testing.T) {
 	n := newNetwork(t)
 	n.cutOff(n.peers[0])

@@ -35,6 +35,7 @@ type historyOrder struct {
 	liveLogEnd Position
 	// tailDueAt is zero until a message of the tail has had to wait.
 	tailDueAt clock.Local
+	recent    recentCursor
 }
 
 func (history *historyOrder) contains(position chain.Position) bool { return position < history.end }
@@ -53,6 +54,7 @@ func (inbox *Inbox) extendHistory(end chain.Position, logStart Position) {
 // restartHistory ends the history at the base of another branch.
 func (inbox *Inbox) restartHistory(end chain.Position) {
 	history := &inbox.history
+	history.recent = recentCursor{}
 	if index := slices.IndexFunc(history.catchUps, func(kept CatchUp) bool { return kept.End >= end }); index >= 0 {
 		history.catchUps[index].End, history.catchUps, history.end = end, history.catchUps[:index+1], end
 	}
@@ -75,6 +77,7 @@ func (inbox *Inbox) recordHead(head *chain.Checkpoint, previousEnd chain.Positio
 	}
 	if liveFirst > previousEnd {
 		inbox.extendHistory(liveFirst, history.liveLogEnd)
+		inbox.startRecentCursor(head, liveFirst)
 		if len(inbox.slots.waiting) == 0 {
 			history.tailDueAt = 0
 		}
@@ -97,7 +100,7 @@ func (inbox *Inbox) IsFetchingHistory() bool {
 func (inbox *Inbox) awaitsEarlierHistory(s *slot) bool {
 	history := &inbox.history
 	isInTail := history.contains(s.position) && !history.contains(s.position+orderedTailCount)
-	isNeeded := s.position >= inbox.Chain.Head().ReplicatedEnd || s.priority != PriorityHistory && inbox.slots.byPredecessor[s.position] != nil
+	isNeeded := s.priority == priorityRecent || s.position >= inbox.Chain.Head().ReplicatedEnd || s.priority != PriorityHistory && inbox.slots.byPredecessor[s.position] != nil
 	if !isInTail || isNeeded || s.position == inbox.GetCompleteEnd() {
 		return false
 	}
@@ -110,7 +113,7 @@ func (inbox *Inbox) awaitsEarlierHistory(s *slot) bool {
 // markHistory precedes the delivery of a slot's message.
 func (inbox *Inbox) markHistory(s *slot) {
 	index := slices.IndexFunc(inbox.history.catchUps, func(kept CatchUp) bool { return s.position < kept.End })
-	if log, hasReaders := inbox.Log.(HistoryLog); hasReaders && index >= 0 {
+	if log, hasReaders := inbox.Log.(HistoryLog); hasReaders && index >= 0 && s.priority != priorityRecent {
 		log.MarkHistory(s.entry.Fingerprint, inbox.history.catchUps[index].LogStart)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	prioritySmallTrace
 	priorityMediumTrace
 	PriorityBacklog
+	// priorityRecent is that of the end of a long history (recent.go).
+	priorityRecent
 	// PriorityHistory is that of all others, which are fetched oldest first, ahead of the floor.
 	PriorityHistory
 	PriorityCount
@@ -127,6 +129,7 @@ func (inbox *Inbox) advanceSlots() {
 		inbox.advanceChannel(s)
 	}
 	inbox.findPredecessors()
+	inbox.openRecent()
 	inbox.openHistory()
 }
 

@@ -58,20 +58,23 @@ func (inbox *Inbox) isAheadOfBacklog() bool {
 	return inbox.slots.queues[PriorityBacklog].count > 0 && len(inbox.slots.held) >= maxHeldAheadCount
 }
 
-// needsTrace reports whether only the history would fetch position.
+// needsTrace reports whether only the history or its recent end would fetch position.
 func (inbox *Inbox) needsTrace(position chain.Position) bool {
 	existing := inbox.slots.byPosition[position]
-	return !inbox.done.Contains(position) && (existing == nil || existing.priority == PriorityHistory)
+	return !inbox.done.Contains(position) && (existing == nil || existing.priority >= priorityRecent)
 }
 
-// ListUnopenedPredecessors returns the positions whose checkpoints hold up new messages.
+// ListUnopenedPredecessors returns the positions whose checkpoints hold up new or recent messages.
 func (inbox *Inbox) ListUnopenedPredecessors() (positions []chain.Position) {
 	for _, t := range inbox.slots.traces {
 		if t.hasNext {
 			positions = append(positions, t.next)
 		}
 	}
-	return positions
+	if end := inbox.history.recent.end; end > 0 {
+		positions = append(positions, end-1)
+	}
+	return slices.Compact(positions)
 }
 
 // findPredecessors extends the traces as far as their checkpoints are at hand, and opens the complete ones, shortest first.
