@@ -22,3 +22,5 @@ Readiness and the warning `backlogged` are unchanged, so nothing that a sender d
 **Cost.** One proof of a majority per node when the checkpoints stop. A desk that is always over 6 s behind always reports a catch-up, and so does one that has seen conflicting checkpoints.
 
 **Tests.** `TestIncompleteLogIsNeverReportedAsComplete` found 7 to 3,900 wrong statuses under each of four faults before, and fails for a cut of the links without the rule on replies. `TestLogIsReportedAsCompleteWithOrWithoutDirectories` and `TestJoiningDeskReportsNoCompleteLog`.
+
+**Later.** With 11 of 24 relays cut off, one node's score was below the threshold by chance for half a second, and the test failed. The rule now holds until the score is back at 0.

@@ -17,7 +17,7 @@ const (
 	// markInterval is the least time between two completeness marks.
 	markInterval = 250 * time.Millisecond
 	// An acceptance takes over half of the relays, and a fifth may lie. With these steps, the score of the replies
-	// rises if over 5 in 14 are ahead. The cap is so far above the threshold that chance does not take it back below.
+	// rises if over 5 in 14 are ahead.
 	aheadStep, levelStep          = 9, -5
 	aheadThreshold, maxAheadScore = 45, 216
 )
@@ -43,6 +43,8 @@ type completeness struct {
 	markedAt, completeAt clock.Local
 	// aheadScore rises with each reply to a survey from a relay with a head that this node lacks.
 	aheadScore int
+	// areRelaysAhead holds from aheadThreshold until the score is back at 0, so that no dip by chance ends it.
+	areRelaysAhead bool
 }
 
 func (state *completeness) recordReply(isAhead bool) {
@@ -51,6 +53,7 @@ func (state *completeness) recordReply(isAhead bool) {
 		step = aheadStep
 	}
 	state.aheadScore = min(max(state.aheadScore+step, 0), maxAheadScore)
+	state.areRelaysAhead = state.aheadScore >= aheadThreshold || state.areRelaysAhead && state.aheadScore > 0
 }
 
 // hasPaused ignores a pause of up to follower.EffectDelay, because no message is both listed and accepted within it.
@@ -100,7 +103,7 @@ func (node *Node) confirmHead() clock.Local {
 		return 0
 	}
 	signedAt := min(node.now.ToLocal(state.head.Time), state.headArrivedAt)
-	if state.aheadScore >= aheadThreshold {
+	if state.areRelaysAhead {
 		return signedAt
 	}
 	if overdueAt := max(signedAt.Add(follower.EffectDelay), state.resumedAt); node.prober.GetProvenAt() >= overdueAt {
