@@ -9,6 +9,7 @@ import (
 	"treecast/internal/core/schedule"
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
@@ -57,4 +58,13 @@ func (relay *Relay) sendDueCells(now clock.Local) {
 		}
 		relay.groups = slices.Delete(relay.groups, 0, 1)
 	}
+}
+
+// GetUploadExcess returns by how much a batch in a crowded pool outlasts the sending part of its slot.
+func (relay *Relay) GetUploadExcess() time.Duration {
+	const crowdingFactor, cellWireSize = 1.4, wire.CellBodySize * 3 / 2
+	parameters := &relay.Roster.Parameters
+	duration := relay.Uplink.GetDuration(int(crowdingFactor * cellWireSize * relay.Schedule.GetMeanBatchSize(1)))
+	// Batches vary, and the duties of different rounds can overlap.
+	return max(duration-roster.ToDuration(parameters.SlotMs-parameters.GuardMs), 0) * 5 / 2
 }
