@@ -20,13 +20,18 @@ const (
 	// punctual ones, so that one late round soon after a start does not end a channel.
 	latenessRoundCount    = 4096
 	minLatenessRoundCount = 512
+	// A slow uplink makes the last cells of every round late. A position in the order of sending counts as late once it
+	// has missed most acknowledgments of about positionRoundCount rounds, which colluders can neither cause nor hide.
+	positionRoundCount = 64
 	// acknowledgmentTimeout counts from a round's emission.
 	acknowledgmentTimeout = 2 * time.Second
 )
 
-// latenessMeter measures the share of rounds in which nearly all of this node's root cells were late or lost.
+// latenessMeter measures the share of this node's trees whose copies all reach their first hops late, or never.
 type latenessMeter struct {
 	awaited []awaitedRound
+	// missedShares are the moving averages by position.
+	missedShares []float64
 	// share is the average of roundCount measured rounds and minLatenessRoundCount punctual ones.
 	share      float64
 	roundCount int
@@ -35,40 +40,67 @@ type latenessMeter struct {
 type awaitedRound struct {
 	round    uint64
 	deadline clock.Local
-	// firstHops have not answered.
-	firstHops           []roster.Index
-	acknowledgmentCount int
+	// firstHops and isAcknowledged are in the order of sending.
+	firstHops      []roster.Index
+	isAcknowledged []bool
 }
 
-// recordEmission awaits the answers to the root cells of round, and judges the earlier rounds whose deadline has passed.
-func (meter *latenessMeter) recordEmission(now clock.Local, round uint64, cells []wire.AddressedPacket) {
+// recordEmission awaits the answers to the root cells of a round, which are in the order of
+// sending. It judges the earlier rounds whose deadline has passed.
+func (meter *latenessMeter) recordEmission(now clock.Local, present emission, cells []wire.AddressedPacket) {
 	for len(meter.awaited) > 0 && meter.awaited[0].deadline <= now {
-		sample := 0.0
-		if meter.awaited[0].acknowledgmentCount < minAcknowledgmentCount {
-			sample = 1
-		}
 		meter.roundCount = min(meter.roundCount+1, latenessRoundCount-minLatenessRoundCount)
-		meter.share += (sample - meter.share) / float64(minLatenessRoundCount+meter.roundCount)
+		meter.share += (meter.judgeRound(meter.awaited[0], present.Parameters) - meter.share) / float64(minLatenessRoundCount+meter.roundCount)
 		meter.awaited = slices.Delete(meter.awaited, 0, 1)
 	}
-	firstHops := make([]roster.Index, len(cells))
-	for index, cell := range cells {
-		firstHops[index] = cell.To
+	awaited := awaitedRound{round: present.round, deadline: now.Add(acknowledgmentTimeout), isAcknowledged: make([]bool, len(cells))}
+	for _, cell := range cells {
+		awaited.firstHops = append(awaited.firstHops, cell.To)
 	}
-	meter.awaited = append(meter.awaited, awaitedRound{round: round, deadline: now.Add(acknowledgmentTimeout), firstHops: firstHops})
+	meter.awaited = append(meter.awaited, awaited)
+}
+
+// judgeRound returns the probability that this node's own link has lost all copies of a tree in judged.
+func (meter *latenessMeter) judgeRound(judged awaitedRound, parameters roster.Parameters) float64 {
+	acknowledgmentCount, lateCount := 0, 0
+	for position, isAcknowledged := range judged.isAcknowledged {
+		if position == len(meter.missedShares) {
+			meter.missedShares = append(meter.missedShares, 0)
+		}
+		missedShare := &meter.missedShares[position]
+		if *missedShare *= 1 - 1.0/positionRoundCount; isAcknowledged {
+			acknowledgmentCount++
+		} else {
+			*missedShare += 1.0 / positionRoundCount
+		}
+		if *missedShare > 0.5 {
+			lateCount++
+		}
+	}
+	if acknowledgmentCount < minAcknowledgmentCount {
+		return 1
+	}
+	sum, allLateShare := 0.0, 1.0
+	for copyCount := 1; copyCount <= min(parameters.GetMaxCopyCount(), lateCount); copyCount++ {
+		if allLateShare *= float64(lateCount-copyCount+1) / float64(len(judged.firstHops)-copyCount+1); copyCount >= parameters.GetMinCopyCount() {
+			sum += allLateShare
+		}
+	}
+	return sum / float64(parameters.GetMaxCopyCount()-parameters.GetMinCopyCount()+1)
 }
 
 // HandleAcknowledgment counts a first hop's answer to one of this node's root cells.
 func (relay *Relay) HandleAcknowledgment(from roster.Index, acknowledgment *wire.Acknowledgment) {
-	for index := range relay.lateness.awaited {
-		awaited := &relay.lateness.awaited[index]
-		if hopIndex := slices.Index(awaited.firstHops, from); awaited.round == acknowledgment.Round && hopIndex >= 0 {
-			awaited.firstHops = slices.Delete(awaited.firstHops, hopIndex, hopIndex+1)
-			awaited.acknowledgmentCount++
+	for _, awaited := range relay.lateness.awaited {
+		for position, firstHop := range awaited.firstHops {
+			if awaited.round == acknowledgment.Round && firstHop == from && !awaited.isAcknowledged[position] {
+				awaited.isAcknowledged[position] = true
+				return
+			}
 		}
 	}
 }
 
-// GetLateShare returns the long-run share of this node's rounds with at most one acknowledgment.
+// GetLateShare returns the long-run share of this node's trees that fail because their root cells are late.
 // Colluders can acknowledge a late cell, so the true share may be higher.
 func (relay *Relay) GetLateShare() float64 { return relay.lateness.share }

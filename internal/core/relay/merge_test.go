@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -146,6 +147,30 @@ func TestLateShareCountsTheRoundsWithAtMostOneAcknowledgment(t *testing.T) {
 		// Only the first round has been judged.
 		if share := network.relays[0].GetLateShare(); isLate && share != 1.0/513 || !isLate && share != 0 {
 			t.Errorf("with %d punctual root cells, the late share is %v; expected 1/513 for a late round, or else 0", punctualCount, share)
+		}
+	}
+}
+
+func TestLateShareCountsASlowUplinkButNoWithheldAcknowledgments(t *testing.T) {
+	for _, isSlow := range []bool{true, false} {
+		network, rootCellCount := newPairNetwork(t), 0
+		// Two of the five root cells get no answer: always the last two, or each in turn.
+		network.isDelivered = func(sent wire.AddressedPacket) bool {
+			if sent.Packet.Cell.Layer > 1 {
+				return false
+			}
+			position := rootCellCount
+			if rootCellCount++; !isSlow {
+				position += position / 5
+			}
+			return position%5 < 3
+		}
+		for index := range 60 {
+			network.sendTip(strconv.Itoa(index))
+		}
+		// The last 13 of 57 judged rounds count. A tree has two copies with probability 1/3, and both are late with 1/10.
+		if share := network.relays[0].GetLateShare(); isSlow && math.Abs(share-13.0/30/(512+57)) > 1e-9 || !isSlow && share != 0 {
+			t.Errorf("isSlow=%t: the late share is %v", isSlow, share)
 		}
 	}
 }

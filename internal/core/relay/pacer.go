@@ -27,7 +27,7 @@ type group struct {
 	cells            []wire.AddressedPacket
 }
 
-// scheduleCells shuffles cells and paces them at the upload rate, so that the rest of
+// scheduleCells shuffles cells in place and paces them at the upload rate, so that the rest of
 // slot absorbs delays. They always fit into what remains of its sending part.
 func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells []wire.AddressedPacket) {
 	relay.random.Shuffle(len(cells), func(i, j int) { cells[i], cells[j] = cells[j], cells[i] })
