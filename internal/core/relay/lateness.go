@@ -47,7 +47,7 @@ type awaitedRound struct {
 
 // recordEmission awaits the answers to the root cells of a round, which are in the order of
 // sending. It judges the earlier rounds whose deadline has passed.
-func (meter *latenessMeter) recordEmission(now clock.Local, present emission, cells []wire.AddressedPacket) {
+func (meter *latenessMeter) recordEmission(now clock.Local, present *emission, cells []wire.AddressedPacket) {
 	for len(meter.awaited) > 0 && meter.awaited[0].deadline <= now {
 		meter.roundCount = min(meter.roundCount+1, latenessRoundCount-minLatenessRoundCount)
 		meter.share += (meter.judgeRound(meter.awaited[0], present.Parameters) - meter.share) / float64(minLatenessRoundCount+meter.roundCount)

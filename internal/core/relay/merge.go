@@ -15,24 +15,24 @@ import (
 // buildDuration after the start of a round, its root cells leave. It covers the time to build them.
 const buildDuration = 15 * time.Millisecond
 
-// buildMergedTree returns the root cells of a tree with decoys. The number of copies is the main noise against first
+// buildMergedTree returns the root cells of the next route. The number of copies is the main noise against first
 // hops, so the work does not depend on it: each cell that might be a copy gets a whole stem, which a decoy leaves at DecoyLayer.
-func (relay *Relay) buildMergedTree(present emission, builder onion.Builder, content Content) []wire.AddressedPacket {
-	parameters, sampler := present.Parameters, present.sampler
+func (relay *Relay) buildMergedTree(present *emission, builder onion.Builder, content Content) []wire.AddressedPacket {
+	parameters, tree := present.Parameters, present.routes[0]
+	present.routes = present.routes[1:]
 	copyCount := parameters.GetMinCopyCount() + relay.random.IntN(parameters.GetMaxCopyCount()-parameters.GetMinCopyCount()+1)
 
-	mergePair := sampler.SampleMergeRelays()
 	root := onion.Duty{Round: present.round, Layer: int(parameters.MergeLayer)}
-	mergeCells := builder.BuildMergeCells(root, mergePair, content.Message, sampler.SampleChildren, content.Successors...)
+	mergeCells := builder.BuildMergeCells(root, tree.mergePair, content.Message, present.sampler.SampleChildren, content.Successors...)
 	cells := make([]wire.AddressedPacket, parameters.Fanout[0])
-	for index, firstHop := range sampler.SampleChildren(1, relay.Self) {
+	for index, path := range tree.paths {
 		if index == copyCount {
 			builder.Depth = roster.DecoyLayer
 		}
 		if index < parameters.GetMaxCopyCount() {
-			cells[index] = builder.BuildStem(present.round, sampler.SampleStem(firstHop, mergePair), mergeCells)
+			cells[index] = builder.BuildStem(present.round, path, mergeCells)
 		} else {
-			cells[index] = builder.BuildDecoy(present.round, sampler.SamplePath(firstHop, roster.DecoyLayer))
+			cells[index] = builder.BuildDecoy(present.round, path)
 		}
 	}
 	return cells

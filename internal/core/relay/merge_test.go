@@ -214,11 +214,20 @@ func newThreePairFixture(t *testing.T) *fixture {
 type countingCipher struct {
 	onion.HeaderCipher
 	sealCount int
+	prepared  []roster.Index
 }
 
 func (cipher *countingCipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	cipher.sealCount++
+	if index := slices.Index(cipher.prepared, recipient); index >= 0 {
+		cipher.prepared = slices.Delete(cipher.prepared, index, index+1)
+	}
 	return cipher.HeaderCipher.Seal(output, random, recipient, associatedData, plaintext)
+}
+
+func (cipher *countingCipher) PrepareSeals(random io.Reader, recipients []roster.Index) {
+	cipher.prepared = slices.Clone(recipients)
+	cipher.HeaderCipher.PrepareSeals(random, recipients)
 }
 
 func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {
@@ -234,7 +243,11 @@ func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {
 	for round := firstRound; round < firstRound+30; round++ {
 		start := f.Schedule.GetRoundStart(round)
 		f.runUntil(start - 1)
+		preparedCount := len(cipher.prepared)
 		f.sent, cipher.sealCount = nil, 0
+		if f.runUntil(start); preparedCount != 54 || len(cipher.prepared) > 0 {
+			t.Fatalf("%d seals were prepared, and %d of them not used; expected all 54 up to the merge, and none", preparedCount, len(cipher.prepared))
+		}
 		f.runUntil(f.Schedule.GetSlot(round, 1).End)
 		// 6 stems of 8 relays, 2 decoys of 2, and 3 pairs.
 		if cipher.sealCount != 58 || len(f.sent) != 8 {
@@ -242,6 +255,27 @@ func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {
 		}
 		if slices.ContainsFunc(f.sent, func(sent sentCell) bool { return sent.sentAt != start.Add(15*time.Millisecond) }) {
 			t.Fatalf("root cells left from %v after the round's start; expected all at 15 ms", f.sent[0].sentAt.Sub(start))
+		}
+	}
+}
+
+func TestPlannedPathLeavesItsFirstHopToAProbe(t *testing.T) {
+	f := newThreePairFixture(t)
+	var firstHops []roster.Index
+	for index := range uint64(20) {
+		round := f.Schedule.GetRound(f.getInstant().Network) + 1
+		start := f.Schedule.GetRoundStart(round)
+		f.runUntil(start - 1)
+		sampler := f.Schedule.NewSampler(rand.New(f.random), round, 0, nil)
+		f.HoldPathOrder(&wire.PathOrder{Round: round, Seed: [16]byte{byte(index)}, Path: sampler.SamplePath(sampler.SampleChildren(1, 0)[0], 5)})
+		for firstHops = nil; f.now < clock.Local(f.Schedule.GetSlot(round, 1).End); f.now = f.NextTick(f.getInstant()) {
+			f.Tick(f.getInstant(), true)
+			for _, sent := range f.Output.Take().Packets {
+				firstHops = append(firstHops, sent.To)
+			}
+		}
+		if count := len(firstHops); count != 9 || len(slices.Compact(slices.Sorted(slices.Values(firstHops)))) != count {
+			t.Fatalf("the first hops are %v; expected 9 distinct ones", firstHops)
 		}
 	}
 }

@@ -28,6 +28,8 @@ type HeaderCipher interface {
 	// Seal encrypts plaintext so that only recipient can open it. It takes all of
 	// its randomness from random. It overwrites output if that has enough capacity.
 	Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error)
+	// PrepareSeals does the public-key work of one later Seal for each of recipients. It discards what an earlier call has left.
+	PrepareSeals(random io.Reader, recipients []roster.Index)
 	// Open decrypts a header that was sealed to this node.
 	Open(associatedData, sealed []byte) ([]byte, error)
 }
@@ -41,6 +43,13 @@ type x25519Cipher struct {
 	PaddedBodyCipher
 	members         *roster.Roster
 	private, public x25519.Key
+	prepared        []agreement
+}
+
+// agreement is the public-key part of one seal.
+type agreement struct {
+	recipient         roster.Index
+	ephemeral, secret x25519.Key
 }
 
 // NewHeaderCipher returns the product's HeaderCipher: ECIES with X25519, SHA-256 and ChaCha20-Poly1305.
@@ -49,19 +58,50 @@ func NewHeaderCipher(members *roster.Roster, private keys.OnionPrivate) HeaderCi
 	return &x25519Cipher{members: members, private: x25519.Key(private), public: x25519.Key(private.Public())}
 }
 
-func (own *x25519Cipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
-	var private, ephemeral, secret x25519.Key
+func (own *x25519Cipher) computeAgreement(random io.Reader, recipient roster.Index) (agreed agreement, err error) {
+	var private x25519.Key
 	defer clear(private[:]) // It would show a later reader of the memory what this node has sent.
 	if _, err := io.ReadFull(random, private[:]); err != nil {
-		return nil, err
+		return agreed, err
 	}
 	onionKey := x25519.Key(own.members.Member(recipient).Keys.Onion)
-	if !x25519.Shared(&secret, &private, &onionKey) {
-		return nil, fmt.Errorf("onion key of member %d has a low order", recipient)
+	if agreed.recipient = recipient; !x25519.Shared(&agreed.secret, &private, &onionKey) {
+		return agreed, fmt.Errorf("onion key of member %d has a low order", recipient)
 	}
-	voi.ScalarBaseMult((*[x25519.Size]byte)(&ephemeral), (*[x25519.Size]byte)(&private)) // twice as fast as circl's
-	sealed := append(slices.Grow(output[:0], HeaderOverhead+len(plaintext)), ephemeral[:]...)
-	return deriveAEAD(&secret, &ephemeral, &onionKey).Seal(sealed, headerNonce[:], plaintext, associatedData), nil
+	voi.ScalarBaseMult((*[x25519.Size]byte)(&agreed.ephemeral), (*[x25519.Size]byte)(&private)) // twice as fast as circl's
+	return agreed, nil
+}
+
+func (own *x25519Cipher) PrepareSeals(random io.Reader, recipients []roster.Index) {
+	clear(own.prepared)
+	own.prepared = slices.Grow(own.prepared[:0], len(recipients))
+	for _, recipient := range recipients {
+		if agreed, err := own.computeAgreement(random, recipient); err == nil { // Seal reports the error.
+			own.prepared = append(own.prepared, agreed)
+		}
+	}
+}
+
+// takeAgreement erases a prepared agreement as it returns it, because each may seal only one header.
+func (own *x25519Cipher) takeAgreement(random io.Reader, recipient roster.Index) (agreement, error) {
+	index := slices.IndexFunc(own.prepared, func(agreed agreement) bool { return agreed.recipient == recipient })
+	if index < 0 {
+		return own.computeAgreement(random, recipient)
+	}
+	agreed := own.prepared[index]
+	own.prepared = slices.Delete(own.prepared, index, index+1)
+	return agreed, nil
+}
+
+func (own *x25519Cipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
+	agreed, err := own.takeAgreement(random, recipient)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(agreed.secret[:])
+	onionKey := x25519.Key(own.members.Member(recipient).Keys.Onion)
+	sealed := append(slices.Grow(output[:0], HeaderOverhead+len(plaintext)), agreed.ephemeral[:]...)
+	return deriveAEAD(&agreed.secret, &agreed.ephemeral, &onionKey).Seal(sealed, headerNonce[:], plaintext, associatedData), nil
 }
 
 func (own *x25519Cipher) Open(associatedData, sealed []byte) ([]byte, error) {

@@ -2,6 +2,8 @@ package onion_test
 
 import (
 	"encoding/hex"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,5 +25,29 @@ func TestHeaderCipherMatchesAnotherImplementation(t *testing.T) {
 	}
 	if plaintext, err := cipher.Open([]byte("associated"), sealed); string(plaintext) != "plaintext" {
 		t.Errorf("Open returned %q, %v", plaintext, err)
+	}
+}
+
+func TestPreparedAgreementSealsOneHeaderWithoutRandomness(t *testing.T) {
+	network := rostertest.NewNetwork(t, memberCount, nil)
+	sender, recipient := onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion), onion.NewHeaderCipher(network.Roster, network.Keys[1].Onion)
+	sender.PrepareSeals(rand.NewChaCha8([32]byte{}), []roster.Index{1, 2, 1})
+	var ids []onion.HeaderID
+	for range 2 {
+		sealed, err := sender.Seal(nil, strings.NewReader(""), 1, nil, []byte("key"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if opened, err := recipient.Open(nil, sealed); string(opened) != "key" || slices.Contains(ids, onion.HeaderID(sealed)) {
+			t.Errorf("the header opens to %q with the error %v, or repeats an ephemeral key", opened, err)
+		}
+		ids = append(ids, onion.HeaderID(sealed))
+	}
+	if _, err := sender.Seal(nil, strings.NewReader(""), 1, nil, nil); err == nil {
+		t.Error("a third header was sealed with two agreements and no randomness")
+	}
+	sender.PrepareSeals(nil, nil)
+	if _, err := sender.Seal(nil, strings.NewReader(""), 2, nil, nil); err == nil {
+		t.Error("a discarded agreement has sealed a header")
 	}
 }

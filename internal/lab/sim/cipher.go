@@ -44,6 +44,8 @@ func (fast *fastCipher) bindData(recipient roster.Index, prefix, associatedData 
 	return fast.scratch
 }
 
+func (*fastCipher) PrepareSeals(io.Reader, []roster.Index) {}
+
 func (fast *fastCipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	prefix := slices.Grow(output[:0], onion.HeaderOverhead+len(plaintext))[:fastPrefixSize]
 	if _, err := io.ReadFull(random, prefix); err != nil {
