@@ -80,7 +80,7 @@ Among 3,000 peers, 99.97% of the root cells arrive within 200 ms, so a first slo
 needs up to 380 ms for its root cells, and one behind a geostationary satellite about as long. Both would lose their channels first, and then their anonymous tips.
 
 At first, every node built its tree at the round's start. With 31 idle processes per core, that made timers 180 to 220 ms late at p97, and the
-[elastic slots](elastic-slots.md) added 1.5 to 2.2 s to every tip. A node now draws its relays and does their key agreements at a random time of the previous round.
+[elastic slots](../docs/monitor.md#elastic-slots) added 1.5 to 2.2 s to every tip. A node now draws its relays and does their key agreements at a random time of the previous round.
 The work at the round's start fell from 3.77 to 0.42 ms, and is still within 2% for every copy count.
 
 Slots of 130 ms with rounds of 975 ms saved nothing at the median of 6,000 peers at 200 tips/s. 0.5% of the tips were retried instead of 0.2%, which would move the p99.
