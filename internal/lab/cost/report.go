@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"treecast/internal/format/roster"
 	"treecast/internal/host/devnet"
 	"treecast/internal/host/wait"
 	"treecast/internal/lab/runner"
@@ -20,7 +21,7 @@ type Report struct {
 	DeliveryRate float64
 	// CPUShare is of one core.
 	CPUShare, MaxDirectoryCPUShare       float64
-	WakeUpRate, CellRate                 float64
+	WakeUpRate, CellRate, TreeRate       float64
 	DatagramRate, FrameRate, IngressRate float64
 	AllocationRate, AllocatedByteRate    float64
 	MaxPSSBytes, MaxDirectoryPSSBytes    uint64
@@ -103,6 +104,7 @@ func buildReport(nodes []devnet.Node, firstSamples, lastSamples []sample, delive
 			&report.CPUShare:          cpuSeconds,
 			&report.WakeUpRate:        float64(last.WakeUpCount - first.WakeUpCount),
 			&report.CellRate:          getIncrease("cells_accepted"),
+			&report.TreeRate:          getIncrease("trees_emitted"),
 			&report.DatagramRate:      getIncrease("transport_datagrams_sent"),
 			&report.FrameRate:         getIncrease("transport_frames_sent"),
 			&report.IngressRate:       getIncrease("transport_datagram_bytes_received") + getIncrease("transport_link_bytes_received"),
@@ -116,6 +118,17 @@ func buildReport(nodes []devnet.Node, firstSamples, lastSamples []sample, delive
 	return report, nil
 }
 
+// computeExpectedRates returns a node's cells and trees per second among MemberCount members that all relay.
+// A run with fewer has lost cells or slowed its pace, and understates the cost.
+func computeExpectedRates() (cellRate, treeRate float64) {
+	parameters := roster.NewDefaultParameters(MemberCount)
+	treeRate = float64(parameters.TreesPerRound) / roster.ToDuration(parameters.RoundMs).Seconds()
+	for layer := 1; layer <= parameters.Fanout.LayerCount(); layer++ {
+		cellRate += treeRate * parameters.GetMeanWidth(layer, MemberCount)
+	}
+	return cellRate, treeRate
+}
+
 // WriteText writes the report for a terminal.
 func (report Report) WriteText(output io.Writer) {
 	const mebibyte = 1 << 20
@@ -123,6 +136,8 @@ func (report Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Largest PSS: %.1f MiB; of a directory %.1f MiB\n", float64(report.MaxPSSBytes)/mebibyte, float64(report.MaxDirectoryPSSBytes)/mebibyte)
 	fmt.Fprintf(output, "Per second: %.0f wake-ups, %.1f cells mixed, %.0f datagrams and %.0f frames sent, %.0f kB received, %.0f allocations of %.0f kB\n",
 		report.WakeUpRate, report.CellRate, report.DatagramRate, report.FrameRate, report.IngressRate/1e3, report.AllocationRate, report.AllocatedByteRate/1e3)
+	cellRate, treeRate := computeExpectedRates()
+	fmt.Fprintf(output, "%.2f trees a second; among %d members at full pace, a node has %.2f trees and mixes %.1f cells\n", report.TreeRate, MemberCount, treeRate, cellRate)
 	if report.DeliveryRate > 0 {
 		fmt.Fprintf(output, "Release to 99%%: p50 %.2f s, p99 %.2f s\n", report.MedianLatency.Seconds(), report.P99Latency.Seconds())
 		fmt.Fprintf(output, "%.1f deliveries per second, all correct, at %.1f µs each\n", report.DeliveryRate, 1e6*report.CPUShare/report.DeliveryRate)
