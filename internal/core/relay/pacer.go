@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// groupSize is the number of cells sent per wake-up. Eight cells occupy a
-	// 20 Mbit/s uplink for about 20 ms.
-	groupSize = 8
+	// One wake-up sends the cells that occupy the uplink for groupDuration, which is two at 20 Mbit/s. A
+	// policer with a short queue drops the end of a longer burst (journal/cell-pacing.md).
+	groupDuration              = 6 * time.Millisecond
+	minGroupSize, maxGroupSize = 2, 8
 	// maxSpeedup bounds the burst of a node whose configured upload rate is too high.
 	maxSpeedup = 3
 )
@@ -31,12 +32,17 @@ type group struct {
 // slot absorbs delays. They always fit into what remains of its sending part.
 func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells []wire.AddressedPacket) {
 	relay.random.Shuffle(len(cells), func(i, j int) { cells[i], cells[j] = cells[j], cells[i] })
+	if len(cells) == 0 {
+		return
+	}
+	cellDuration := max(relay.Uplink.GetDuration(uplink.EstimateWireSize(cells[0].Packet)), 1)
+	groupSize := min(max(int(groupDuration/cellDuration), minGroupSize), maxGroupSize)
 	groupCount := (len(cells) + groupSize - 1) / groupSize
 	sendAt, window := now.Local, max(slot.SendEnd.Sub(now.Network), 0)
 	for chunk := range slices.Chunk(cells, groupSize) {
 		relay.groups = append(relay.groups, group{sendAt, now.ToLocal(slot.End), chunk})
 		maxInterval := window / time.Duration(groupCount)
-		interval := relay.Uplink.GetDuration(len(chunk) * uplink.EstimateWireSize(chunk[0].Packet))
+		interval := time.Duration(len(chunk)) * cellDuration
 		sendAt = sendAt.Add(min(max(interval, maxInterval/maxSpeedup), maxInterval))
 	}
 	slices.SortStableFunc(relay.groups, func(a, b group) int { return cmp.Compare(a.sendAt, b.sendAt) })

@@ -152,9 +152,9 @@ func TestBatchIsHeldUntilItsSlotEndsAndPacedOverTheNext(t *testing.T) {
 }
 
 func TestBatchLeavesAtTheUploadRateWithinLimits(t *testing.T) {
-	// The second of three groups leaves after a third of the 300 ms for sending at the latest.
+	// The ninth of 24 cells leaves after a third of the 300 ms for sending at the latest.
 	const maxInterval = 100 * time.Millisecond
-	for _, mbitPerSecond := range []float64{1, 6, 1000} {
+	for mbitPerSecond, groupSize := range map[float64]int{1: 2, 6: 2, 1000: 8} {
 		f := newFixture(t)
 		f.Uplink = uplink.NewBudget(mbitPerSecond)
 		for index := range roster.Index(24) {
@@ -162,6 +162,9 @@ func TestBatchLeavesAtTheUploadRateWithinLimits(t *testing.T) {
 		}
 		f.runUntil(f.Schedule.GetSlot(round, leafLayer).End)
 		forwarded := f.getSent(leafLayer)
+		if forwarded[groupSize-1].sentAt != forwarded[0].sentAt || forwarded[groupSize].sentAt == forwarded[0].sentAt {
+			t.Errorf("%v Mbit/s: the first group does not have %d cells", mbitPerSecond, groupSize)
+		}
 		groupBitCount := 8 * 8 * (wire.Packet{Cell: forwarded[0].Cell}.Size() * 4 / 3)
 		expected := map[float64]time.Duration{1: maxInterval, 6: time.Duration(groupBitCount/6) * time.Microsecond, 1000: maxInterval / 3}[mbitPerSecond]
 		if interval := forwarded[8].sentAt.Sub(forwarded[0].sentAt); (interval - expected).Abs() > time.Millisecond {
