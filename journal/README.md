@@ -74,6 +74,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [What the fixes since 5e65a64 cost](cost-of-the-fixes.md)
 - [What the correctness fixes cost](cost-of-the-correctness-fixes.md)
 - [Datagram transport](datagram-transport.md)
+- [Pacing cells for short queues](cell-pacing.md)
 - [Tokens without a flood](false-floods.md)
 - [A flood below the threshold rate](floods-on-thin-uplinks.md)
 - [Gossip's latency against its floor](gossip-latency.md)
