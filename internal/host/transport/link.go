@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"treecast/internal/format/extension"
 	"treecast/internal/format/keys"
@@ -19,6 +20,9 @@ const (
 	lengthPrefixSize = 4
 	// maxBacklogSize is the most that a link may hold beyond the kernel's buffer.
 	maxBacklogSize = 1 << 20
+	// A socket takes little at once, so a link that drains over bulkBacklogSize, as of the directories' index, is written again after bulkWriteInterval.
+	bulkBacklogSize   = 64 << 10
+	bulkWriteInterval = time.Millisecond
 	// linkReadSize is the most that one call of Receive reads from one link. It holds a full frame of bodies.
 	linkReadSize = 256 << 10
 	// maxRecordSize is the plaintext of the largest TLS record.
@@ -176,17 +180,19 @@ func splitFrames(network keys.NetworkID, data []byte, visit func(*wire.Frame)) (
 	return data, nil
 }
 
-// reportBlockedLinks first retries the writes, so that no link idles until the next call.
-func (transport *Transport) reportBlockedLinks(handler Handler) {
+// reportBlockedLinks first retries the writes, so that no link idles until the next call. It reports whether one drains a bulk backlog.
+func (transport *Transport) reportBlockedLinks(handler Handler) (isDraining bool) {
 	for _, link := range transport.links {
-		if len(link.stream.output) > 0 {
+		if size := len(link.stream.output); size > 0 {
 			link.flush(&transport.buffers)
+			isDraining = isDraining || size > bulkBacklogSize && len(link.stream.output) < size
 		}
 		if isBlocked := len(link.stream.output) > 0; isBlocked != link.isBlocked && !link.isClosed {
 			link.isBlocked = isBlocked
 			handler.HandleLinkBlocked(link.id, isBlocked)
 		}
 	}
+	return isDraining
 }
 
 // flush encrypts the unsent frames together, and writes them after the backlog.

@@ -125,7 +125,9 @@ func (transport *Transport) Receive(handler Handler) (maxWait time.Duration) {
 	for range len(transport.outcomes) {
 		transport.applyOutcome(handler, <-transport.outcomes)
 	}
-	transport.reportBlockedLinks(handler)
+	if transport.reportBlockedLinks(handler) {
+		maxWait = min(maxWait, bulkWriteInterval)
+	}
 	if hasMore := transport.receiveFrames(handler); hasMore {
 		return 0
 	}
