@@ -8,6 +8,6 @@
 
 **Fix.** A directory reports a failing or hanging database, and the last checkpoint that it has computed from its durable log. It is `stopped` if that is over 10 s and four heights behind the head. The header's `LiveDirectories` was not used, because a directory with a full disk keeps reporting.
 
-**Test.** `TestDirectoryThatHasFallenBehindIsNotLive` and `TestHangingDirectoryCommitBlocksNoReadAndIsReported`.
+**Test.** `TestDirectoryThatHasFallenBehindIsNotLive` and `TestHangingDiskBlocksNoCallAndIsReported`.
 
 **Cost.** None.

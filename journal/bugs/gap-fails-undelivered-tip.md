@@ -56,4 +56,6 @@ The receipt then follows that message. In its test, with a real inbox as the rea
 
 Reporting the old ID as failed would be true, but a client that then submits the tip again repeats it. That choice is the client's today.
 
+A tip that may have left also fails once [its listing could have expired](../bounded-index.md): after 90 days, and 16.8 million other tips. `TestBroadcastIsRenewedExactlyWhileTheIndexCannotHaveForgottenIt` has that limit.
+
 Expected failure, for the first case: `TestBroadcastWhoseCellsWereLostOutlastsALongAbsenceAndARebuiltIndex`.

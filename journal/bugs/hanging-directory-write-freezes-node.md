@@ -8,6 +8,6 @@
 
 **Fix.** Reads run on their own goroutines, and the core asks again, as for the log. The sequencer starts all lookups of a checkpoint at once. An access that takes over 5 s is a `storage_failed`.
 
-**Test.** `TestHangingDirectoryCommitBlocksNoReadAndIsReported`, `TestDirectoryReadsSeeEverySyncedBatch` and `TestPendingReadsAreNoProblemAndDelayLittle`.
+**Test.** `TestHangingDiskBlocksNoCallAndIsReported`, `TestReadsSeeEverySyncedWriteAndSurviveRestarts` and `TestPendingReadsAreNoProblemAndDelayLittle`.
 
 **Cost.** Each lookup passes to another goroutine. With the check of its pages, 2,048 lookups among a million keys take 33 to 37 ms instead of 5 to 8 ms, in three alternating runs.

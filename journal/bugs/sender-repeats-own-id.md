@@ -34,6 +34,8 @@ The shares are from a Monte Carlo run outside the simulator, with 20,000 outages
 | A renewed version is listed. After 65,536 other renewed tips, its original of a later hour is delivered early | `TestDishonestSenderCannotHaveAnIDDeliveredTwice` |
 | An original is delivered early and never listed. After 32,768 or more other such tips, and over 57 hours, a renewal is listed | None. `TestUnlistedOriginalIsNotDeliveredAgainAfterItsKeyHasExpired` passes without those other tips |
 
+Such a sender can also renew a listed tip after [its listing has expired](../bounded-index.md), which takes over 91 days.
+
 An honest desk meets the second case only if a flood makes the pools drop its tip unlisted, and the desk stays down for those hours while floods evict that key.
 
 **Why no fix exists within the message format.** Assume that a reader delivers an original first tip without the directories, and that its state per member's tip is not permanent.

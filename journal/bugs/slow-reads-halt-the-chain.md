@@ -8,6 +8,6 @@
 
 **Fix.** Up to 64 lookups run at once, and a commit checks its pages in up to 64 parts. The same run now gives 95 checkpoints, and lists 1,190 of 1,200 tips within the 30 s. Each figure is one run on real processes.
 
-**Test.** `TestDirectoryReadsOfACheckpointOverlap`.
+**Test.** `TestHangingDiskBlocksNoCallAndIsReported`.
 
 **Cost.** A directory has 63 more goroutines, and a commit reads the upper pages once per part.

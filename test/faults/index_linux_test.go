@@ -56,6 +56,20 @@ func TestDirectoryWithALargeIndexIsReplaced(t *testing.T) {
 		{Name: "TheOnlyOne", Spec: Spec{Relays: 5, Directories: 1}, IsLong: true, RunsAlone: true, Run: func(network *Network, nodes Group) {
 			replaceDirectory(network, nodes[0], nodes[1], func() {})
 		}},
+		{Name: "DamagedAndFetchedAgain", Spec: Spec{Relays: 6, Directories: 4}, IsLong: true, Run: func(network *Network, nodes Group) {
+			network.RestartWithIndex(1_500_000)
+			network.Nodes.WaitForTips(time.Minute, nodes[4:].Broadcast(feed)...)
+			network.Nodes.AllowNeedlessGaps()
+			nodes[4:].StartLoad(20, feed)
+			damaged := nodes[3]
+			damaged.Kill()
+			network.CheckNoError(os.Remove(damaged.FindFiles(directorydb.IndexDirectoryName + "/*.segment")[0]))
+			damaged.CheckRefusal("delete "+directorydb.IndexDirectoryName, damaged.Service...)
+			network.CheckNoError(os.RemoveAll(filepath.Join(damaged.Config.DataDir, directorydb.IndexDirectoryName)))
+			damaged.Start()
+			nodes[2].Kill() // The quorum now needs the repaired directory.
+			nodes[4:].Broadcast(feed)
+		}},
 		{Name: "KilledDuringTheTransfer", Spec: Spec{Relays: 5, Directories: 1}, IsLong: true, Run: func(network *Network, nodes Group) {
 			replaceDirectory(network, nodes[0], nodes[1], func() {
 				for segmentCount, victim := range []*Node{nodes[1], nodes[0], nodes[1]} {

@@ -139,7 +139,6 @@ func TestNewEpochAwaitsNoElectionTimeout(t *testing.T) {
 	}
 }
 
-// A 32-bit directory cannot write once its database has reached the size limit.
 func TestDirectoryThatCannotWriteStillServesItsIndex(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, options{directoryCount: 1, hostCount: 5})
