@@ -53,6 +53,12 @@ func BenchmarkCheckpoint(b *testing.B) {
 	defer diskio.CloseQuietly(database)
 	b.Logf("%d records: %.0f a second and %d written bytes each in bulk; the start takes %v", stored.End, float64(stored.End)/fillDuration.Seconds(), fillSize/stored.Count(), time.Since(start))
 	time.Sleep(time.Second) // The start rewrites the journal.
+	size := int64(0)
+	for _, path := range listIndexFiles(b, dataDirectory, "*") {
+		fileSize, _ := diskio.GetFileSize(diskio.OS{}, path)
+		size += fileSize
+	}
+	b.Logf("the files have %d bytes", size)
 	b.Run("cached", func(b *testing.B) { measureCheckpoints(b, database, random, func() {}) })
 	b.Run("uncached", func(b *testing.B) {
 		measureCheckpoints(b, database, random, func() { evictSegments(b, dataDirectory) })
@@ -89,10 +95,14 @@ func measureCheckpoints(b *testing.B, database *Database, random *rand.Rand, pre
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
 }
 
-func evictSegments(b *testing.B, dataDirectory string) {
-	paths, err := filepath.Glob(filepath.Join(dataDirectory, IndexDirectoryName, "*.segment"))
+func listIndexFiles(b *testing.B, dataDirectory, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(dataDirectory, IndexDirectoryName, pattern))
 	requireNoError(b, err)
-	for _, path := range paths {
+	return paths
+}
+
+func evictSegments(b *testing.B, dataDirectory string) {
+	for _, path := range listIndexFiles(b, dataDirectory, "*.segment") {
 		file, err := os.Open(path)
 		requireNoError(b, err)
 		requireNoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))

@@ -202,7 +202,9 @@ func (log *journal) writeSnapshot(path string, seed uint32) (size int64, err err
 	}
 	writer, encoded := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), bufferSize), make([]byte, firstRecordOffset)
 	copy(encoded, diskformat.AppendChecksum(byteOrder.AppendUint32(diskformat.AppendHeader(nil, log.format), seed), 0, 0))
-	_, _ = writer.Write(encoded) // Flush returns the error.
+	_, _ = writer.Write(encoded) // The last Flush returns the error.
+	// One large write would give the mark a large unit of the page cache, all of which each commit then makes dirty.
+	_ = writer.Flush()
 	size = firstRecordOffset
 	for record := range log.listSnapshot {
 		encoded = appendRecord(encoded[:0], record, seed, size)
