@@ -14,7 +14,7 @@ import (
 	"treecast/internal/testutil/networktest"
 )
 
-// getIndexLength returns TREECAST_INDEX_LENGTH, which needs 90 bytes of disk per listing, or else four segments and a part.
+// getIndexLength returns TREECAST_INDEX_LENGTH, which needs 95 bytes of disk per listing, or else four segments and a part.
 func getIndexLength() chain.Position {
 	if length, err := strconv.ParseUint(os.Getenv("TREECAST_INDEX_LENGTH"), 10, 64); err == nil {
 		return chain.Position(length)

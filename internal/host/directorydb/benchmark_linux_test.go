@@ -19,7 +19,7 @@ import (
 	"treecast/internal/host/diskio"
 )
 
-var indexLength = flag.Uint64("index-length", 3_000_000, "the number of records with which BenchmarkCheckpoint starts; each needs 46 bytes of disk")
+var indexLength = flag.Uint64("index-length", 3_000_000, "the number of records with which BenchmarkCheckpoint starts; each needs 47 bytes of disk")
 
 // countWrittenBytes returns what this process has sent to the disk, or 0 without procfs.
 func countWrittenBytes() uint64 {
