@@ -73,7 +73,9 @@ func TestDirectoryWithALargeIndexIsReplaced(t *testing.T) {
 		{Name: "KilledDuringTheTransfer", Spec: Spec{Relays: 5, Directories: 1}, IsLong: true, Run: func(network *Network, nodes Group) {
 			replaceDirectory(network, nodes[0], nodes[1], func() {
 				for segmentCount, victim := range []*Node{nodes[1], nodes[0], nodes[1]} {
-					network.WaitUntil(time.Minute, "a further segment", func() bool { return len(nodes[1].ListFiles(directorydb.IndexDirectoryName+"/*.segment")) > segmentCount })
+					network.WaitUntil(time.Minute, "a further segment", func() bool {
+						return len(nodes[1].ListFiles(directorydb.IndexDirectoryName+"/*.segment")) > segmentCount
+					})
 					victim.Kill()
 					victim.Start()
 				}
