@@ -60,7 +60,7 @@ func measureSpread(seen *observation.Message) spread {
 
 // isFirstRelease reports whether gossip began with the release at releaseMs.
 func (view *network) isFirstRelease(announced spread, releaseMs int64) bool {
-	return announced.firstMs >= releaseMs && announced.firstMs < releaseMs+min(leafWindowMs, view.RoundDuration().Milliseconds())
+	return announced.firstMs >= releaseMs-earlyAnnouncementMs && announced.firstMs < releaseMs+min(leafWindowMs, view.RoundDuration().Milliseconds())
 }
 
 func (view *network) newPeerSet(peers []roster.Index) observation.PeerSet {

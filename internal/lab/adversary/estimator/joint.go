@@ -51,6 +51,8 @@ type jointModel struct {
 	// arrivals holds each sender's likelihoods if colluders do not know the cell of the merge layer, and meanArrivals their mean.
 	arrivals     []countTable
 	meanArrivals countTable
+	// survivalSum is the sum of all root cells' likelihoods of reaching the merge.
+	survivalSum float32
 }
 
 func newJointModel(g *flowGraph) *jointModel {
@@ -71,6 +73,7 @@ func newJointModel(g *flowGraph) *jointModel {
 	}
 	model.losses = g.propagateFrom(g.mergeLayer, 0, 1)
 	survivals := g.propagateFrom(g.mergeLayer, 1, 0)
+	model.survivalSum = model.sumRoots(survivals)
 	for _, sender := range model.senders {
 		model.arrivals[sender] = model.computeLikelihoods(sender, survivals)
 		for count, likelihood := range model.arrivals[sender] {
@@ -89,6 +92,18 @@ func (g *flowGraph) propagateFrom(layer int, layerValue, lostValue float32) []fl
 	}
 	propagate(values, g.edges[:g.layers[layer].firstEdge])
 	return values
+}
+
+// sumRoots returns the sum of values over the root cells of all senders.
+func (model *jointModel) sumRoots(values []float32) (sum float32) {
+	for _, sender := range model.senders {
+		node := model.layers[0].firstNode + nodeID(sender)
+		sum += float32(model.loads[node]) * values[node]
+		for _, root := range model.roots[sender] {
+			sum += values[root.node]
+		}
+	}
+	return sum
 }
 
 func (model *jointModel) computeSilence(sender roster.Index) float32 {
@@ -192,28 +207,24 @@ func (model *jointModel) seedLeaves(leafCells []flowCell, evidence *leafEvidence
 	return values
 }
 
-// linkMerge takes the likelihoods of a release at the nodes of the merge layer. It scales them to a mean of 1 per arriving
-// copy, and returns the weight of each number of copies. It returns false if no cell of the layer explains the release.
+// linkMerge takes the likelihoods of a release at the nodes of the merge layer. It divides them among the copies of each
+// cell, and returns the weight of each number of copies. It returns false if no cell of the layer explains the release.
 func (model *jointModel) linkMerge(values []float32) (weights countTable, isLinked bool) {
 	layer, meanCount := &model.layers[model.mergeLayer], model.Roster.Parameters.GetMeanCopyCount()
 	// These are the likelihoods of the cells by their copies at a colluding twin, and by their colluding parents at an honest pair.
 	var countedMasses, handedMasses countTable
-	arrivalCount := 0.0
 	for _, cell := range layer.cells {
 		count := cell.countCopies()
 		countedMasses[count] += values[cell.node]
 		values[cell.node] /= float32(count)
-		arrivalCount += float64(count)
 	}
 	for _, handed := range layer.handedCells {
 		handedMasses[min(handed.parentCount, maxCopyCount)] += values[handed.node]
-		arrivalCount += float64(handed.parentCount)
 	}
 	for position := range layer.kinds {
 		node := layer.firstNode + nodeID(position)
 		handedMasses[0] += values[node] * float32(model.countHiddenCells(model.mergeLayer, position))
 		values[node] /= float32(meanCount)
-		arrivalCount += model.loads[node]
 	}
 	totalMass := float32(0)
 	addView := func(mass float32, likelihoods countTable) {
@@ -239,9 +250,6 @@ func (model *jointModel) linkMerge(values []float32) (weights countTable, isLink
 	for count := range weights {
 		weights[count] /= totalMass
 	}
-	for node := layer.firstNode; node < layer.endNode; node++ {
-		values[node] *= float32(arrivalCount) / totalMass
-	}
 	return weights, true
 }
 
@@ -254,6 +262,14 @@ func (model *jointModel) scoreRelease(values []float32) packedScores {
 		return nil
 	}
 	propagate(values, model.edges[:firstEdge])
+	// A wrong scale would favor the senders with more copies, or those with fewer.
+	arrivalSum := model.sumRoots(values)
+	if arrivalSum == 0 {
+		return nil
+	}
+	for node := range values {
+		values[node] *= model.survivalSum / arrivalSum
+	}
 	packed := make(packedScores, model.peerCount)
 	for _, sender := range model.senders {
 		likelihoods := model.computeLikelihoods(sender, values)
