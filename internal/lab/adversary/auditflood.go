@@ -90,7 +90,8 @@ func (behavior *auditFlooder) buildCells(now clock.Local) (cells []wire.Addresse
 }
 
 func (behavior *auditFlooder) sampleChildren(layer int, parent roster.Index) []roster.Index {
-	children := make([]roster.Index, behavior.duties.Roster().Parameters.Fanout.ChildCount(layer-1))
+	parameters := behavior.duties.Roster().Parameters
+	children := make([]roster.Index, parameters.Fanout.ChildCount(layer-1)*parameters.CountTwins(layer))
 	if targets := behavior.listTargets(layer, parent); len(targets) > 0 {
 		children[0] = targets[behavior.colluder.Random.IntN(len(targets))]
 	}

@@ -74,7 +74,7 @@ func (behavior *flooder) floodGroup(now clock.Local, round uint64, layer int) {
 // that it gives no cover.
 func (behavior *flooder) buildCell(round uint64, layer int, target roster.Index) wire.AddressedPacket {
 	config := behavior.colluder.Node
-	fanout := config.Roster.Parameters.Fanout
+	parameters := config.Roster.Parameters
 	children, _ := behavior.duties.GetChildGroup(round, layer+1, target)
 	codec := onion.NewCodec(config.Roster, targetCipher{config.HeaderCipher, config.Self, target})
 	cell := codec.BuildTree(behavior.source, round, config.Self, nil, func(childLayer int, _ roster.Index) []roster.Index {
@@ -87,7 +87,7 @@ func (behavior *flooder) buildCell(round uint64, layer int, target roster.Index)
 		if childLayer == 1 {
 			return []roster.Index{child}
 		}
-		return slices.Repeat([]roster.Index{child}, fanout.ChildCount(childLayer-1))
+		return slices.Repeat([]roster.Index{child}, parameters.Fanout.ChildCount(childLayer-1)*parameters.CountTwins(childLayer))
 	})[0]
 	for range layer - 1 {
 		peeled, _ := codec.Peel(cell.Packet.Cell) // it is sealed to this colluder
