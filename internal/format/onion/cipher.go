@@ -14,7 +14,6 @@ import (
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
-	"treecast/internal/format/x25519batch"
 )
 
 // HeaderOverhead is the number of bytes that a HeaderCipher adds to a plaintext:
@@ -76,31 +75,9 @@ func (own *x25519Cipher) computeAgreement(random io.Reader, recipient roster.Ind
 func (own *x25519Cipher) PrepareSeals(random io.Reader, recipients []roster.Index) {
 	clear(own.prepared)
 	own.prepared = slices.Grow(own.prepared[:0], len(recipients))
-	if x25519batch.IsSupported {
-		own.prepareBatch(random, recipients)
-		return
-	}
 	for _, recipient := range recipients {
 		if agreed, err := own.computeAgreement(random, recipient); err == nil { // Seal reports the error.
 			own.prepared = append(own.prepared, agreed)
-		}
-	}
-}
-
-func (own *x25519Cipher) prepareBatch(random io.Reader, recipients []roster.Index) {
-	products := make([]x25519batch.Product, 2*len(recipients))
-	defer clear(products)
-	for index, recipient := range recipients {
-		ephemeral, secret := &products[2*index], &products[2*index+1]
-		if _, err := io.ReadFull(random, ephemeral.Scalar[:]); err != nil {
-			return // Seal reports the error.
-		}
-		ephemeral.Point, secret.Point, secret.Scalar = x25519.Key{9}, x25519.Key(own.members.Member(recipient).Keys.Onion), ephemeral.Scalar
-	}
-	x25519batch.ComputeProducts(products)
-	for index, recipient := range recipients {
-		if secret := &products[2*index+1].Result; *secret != (x25519.Key{}) {
-			own.prepared = append(own.prepared, agreement{recipient, products[2*index].Result, *secret})
 		}
 	}
 }
