@@ -64,6 +64,8 @@ The [bugs](bugs/README.md) have an index of their own.
 
 - [A directory that times its bitmaps](bitmap-timing.md)
 - [Countersigned bitmaps, and audits of the relays that they leave out](countersigned-bitmaps.md)
+- [Elastic slots, and a stride for overloaded hosts](elastic-slots.md)
+- [The monitor under one-round trees](monitor-for-one-round-trees.md)
 - [The monitor's failover](monitor-failover.md)
 - [The monitor under the merging tree](monitor-load.md)
 - [Deep trees, and a monitor that removes droppers](relay-monitor.md)

@@ -19,6 +19,6 @@
 | Answer busy while hop success is low | Not built. Colluders that drop, or a corrupt monitor, could then make every desk refuse. A refused tip also arrives no sooner than a stored one |
 | Longer slots and a longer `guard_ms` | The operator can set them, and every tip is then slower. [They did not help a full host](../real-machine-scale.md#what-did-not-help-a-full-host) |
 
-**Fix.** [Elastic slots](../../docs/monitor.md#elastic-slots).
+**Fix.** [Elastic slots](../elastic-slots.md).
 
 Test: `TestCongestionDelaysNoTip`, which was an expected failure. `TestDroppersDelayNoTipUnderAnHonestMonitor` is the same run without the jitter.
