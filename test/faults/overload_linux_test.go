@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -94,6 +95,38 @@ func catchUpUnderLoad(downlinkKbits int, totalRate float64, channelsPerSender in
 		desk.Launch()
 		time.Sleep(2 * minute)
 		network.Check(countMissing() < firstCount, "the desk lacks %d tips; expected fewer than the %d at its return", countMissing(), firstCount)
+		network.RemoveBandwidthLimits()
+	}
+}
+
+// P1 and P5: feeds submit over twice what uplinks of 5 Mbit/s carry, and a relay returns meanwhile.
+func TestOverloadOfThinUplinksIsRefused(t *testing.T) {
+	networktest.RunScenarios(t, []Scenario{
+		{Name: "UploadRateIsKnown", Spec: Spec{Relays: 12}, IsLong: true, Run: overloadUplinks(5)},
+		{Name: "UploadRateIsFourTimesTooHigh", Spec: Spec{Relays: 12}, IsLong: true, Run: overloadUplinks(20)},
+	})
+}
+
+func overloadUplinks(uploadMbitsPerSecond float64) func(*Network, Group) {
+	return func(network *Network, nodes Group) {
+		for _, relay := range nodes {
+			relay.EditConfig(func(settings *config.Node) { settings.UploadMbitsPerSecond = uploadMbitsPerSecond })
+			relay.LimitUplink(5000, 125_000) // a queue of 200 ms
+		}
+		nodes.Restart()
+		nodes[11].Stop()
+		load := nodes[4:11].StartLoad(220, largeFeed)
+		time.Sleep(30 * second)
+		nodes[11].Launch()
+		time.Sleep(15 * second)
+		start := time.Now()
+		time.Sleep(30 * second)
+		load.Stop()
+		tips := network.ListTips(start)
+		storedCount, refusedCount := len(tips.SelectStored()), len(tips.Select(networktest.StateRefused))
+		network.Logf("in the last 30 s, %d tips were stored and %d refused", storedCount, refusedCount)
+		network.Check(storedCount > 0 && refusedCount > len(tips)/3, "%d tips were stored and %d refused; expected both", storedCount, refusedCount)
+		network.Log("the uplinks have", regexp.MustCompile(`dropped \d+`).FindAllString(network.RunProgram("tc", "-s", "class", "show", "dev", "lo"), -1))
 		network.RemoveBandwidthLimits()
 	}
 }

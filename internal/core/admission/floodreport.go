@@ -23,6 +23,8 @@ type floodReporter struct {
 	// leadDuration is how far the tips since the node last kept up are ahead of minUplinkShare. A slow
 	// node only counts them later, so neither its backlog nor its recovery raises their mean rate.
 	leadDuration time.Duration
+	// backlogDuration is how long the node has had a backlog. Admission ends an honest one within the feedback lag.
+	backlogDuration time.Duration
 	// ignoredDuration is how long the arrivals have ignored admission.
 	ignoredDuration time.Duration
 }
@@ -32,6 +34,11 @@ func (reporter *floodReporter) update(meter *Meter, count float64, elapsed, lag 
 	if reporter.leadDuration = min(max(lead, -maxLeadDuration), maxLeadDuration); lag < maxUsualLag {
 		reporter.leadDuration = 0
 	}
+	if lag < maxUsualLag {
+		reporter.backlogDuration = 0
+	} else if lag > backlogLag {
+		reporter.backlogDuration += elapsed
+	}
 	if meter.rate < 1/targetLoad*meter.capacity && (meter.probability > floodProbability || meter.rate < floodLoad*meter.capacity) {
 		elapsed = -2 * elapsed
 	}
@@ -40,5 +47,6 @@ func (reporter *floodReporter) update(meter *Meter, count float64, elapsed, lag 
 
 // IsSaturated reports whether tokens should be enforced. hasOfferBacklog says that most neighbors' offers are overdue.
 func (meter *Meter) IsSaturated(hasOfferBacklog bool) bool {
-	return hasOfferBacklog && meter.flood.leadDuration > 0 || meter.flood.ignoredDuration > meter.getFeedbackLag()+floodDuration
+	reporter, feedbackLag := &meter.flood, meter.getFeedbackLag()
+	return hasOfferBacklog && reporter.leadDuration > 0 && reporter.backlogDuration > feedbackLag || reporter.ignoredDuration > feedbackLag+floodDuration
 }

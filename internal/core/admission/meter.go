@@ -28,7 +28,7 @@ const (
 	sizeSampleCount = 64
 
 	// The capacity is usableShare of the rate that fills the uplinks, and history gets the rest. An overload is admitted up to targetLoad of it.
-	usableShare = 0.8
+	usableShare = 0.75
 	targetLoad  = 0.95
 	// Once the arrivals stay above saturatedShare of what uplinks and leaves let pass, they hide the demand. The probability
 	// then halves in each backoffHalfLife. Their rate has the time constant onsetHorizon, and must stay there for over a round.

@@ -133,7 +133,7 @@ func TestOverloadSettlesAtTheCapacityWithoutOscillation(t *testing.T) {
 		for _, lagSeconds := range []int{2, 3, 5} {
 			for _, factor := range []float64{1.3, 2, 5} {
 				n := newNetwork(t, uplinkMbit, lagSeconds)
-				capacity := min(maxRate, 0.8*n.getCarriedRate())
+				capacity := min(maxRate, 0.75*n.getCarriedRate())
 				n.offer(factor*capacity, int(40+10*factor))
 				tolerance := 0.1*capacity + 2*math.Sqrt(capacity)
 				assertWithin(t, n.offer(factor*capacity, 120), 0.95*capacity-tolerance, 0.95*capacity+tolerance)
@@ -157,7 +157,7 @@ func TestLyingRelaysMoveTheAdmittedRateLittle(t *testing.T) {
 	for _, lie := range []wire.LoadReport{{}, {ByteRate: 255, Probability: 255, HasBacklog: true}, {ByteRate: 255}, {Probability: 255}} {
 		n := newNetwork(t, 20, 3)
 		n.lie = &lie
-		capacity := 0.8 * n.getCarriedRate()
+		capacity := 0.75 * n.getCarriedRate()
 		assertWithin(t, n.offer(200, 300), 199.9, 200.1)
 		n.offer(3*capacity, 60)
 		assertWithin(t, n.offer(3*capacity, 120), 0.75*capacity, 1.15*capacity)

@@ -35,8 +35,12 @@ func (gossip *Gossip) pullHistory(now clock.Local, neighbor *link, maxCount int)
 	}
 }
 
-// adjustWindow takes a reply of bodyCount bodies that has queued for delay.
-func (h *historyPuller) adjustWindow(delay time.Duration, bodyCount int) {
+// adjustHistoryWindow takes a reply of bodyCount bodies. Behind a saturated uplink it has waited for its turn, and not in the downlink.
+func (neighbor *link) adjustHistoryWindow(latency time.Duration, bodyCount int) {
+	h, delay := &neighbor.history, latency-neighbor.minLatency
+	if neighbor.getLoad() > saturatedLoad {
+		delay -= historyExtraTimeout / 2
+	}
 	if delay > maxHistoryDelay {
 		h.window = max(h.window-(bodyCount+1)/2, 1)
 	} else {

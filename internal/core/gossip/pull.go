@@ -213,7 +213,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, frame *wir
 	latency := queue.getRequestAge(now.Local)
 	queue.requests, neighbor.minLatency = slices.Delete(queue.requests, 0, len(bodies)), min(neighbor.minLatency, latency)
 	if frame.IsHistory {
-		neighbor.history.adjustWindow(latency-neighbor.minLatency, len(bodies))
+		neighbor.adjustHistoryWindow(latency, len(bodies))
 		return nil
 	}
 	p, timeout := &neighbor.puller, gossip.getRequestTimeout()

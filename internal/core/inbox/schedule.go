@@ -58,6 +58,18 @@ func (inbox *Inbox) enqueueSlot(s *slot) {
 	queue.count++
 }
 
+// raisePriority reports whether position has a slot of a lower priority, and changes that.
+func (inbox *Inbox) raisePriority(position chain.Position, priority Priority) bool {
+	existing := inbox.slots.byPosition[position]
+	if existing == nil || existing.priority <= priority {
+		return false
+	}
+	inbox.slots.queues[existing.priority].count--
+	existing.priority = priority
+	inbox.enqueueSlot(existing)
+	return true
+}
+
 // listSlots returns the queue of priority in ascending order of position. Its first slot, and at least half of all, are open.
 func (inbox *Inbox) listSlots(priority Priority) []*slot {
 	queue := &inbox.slots.queues[priority]

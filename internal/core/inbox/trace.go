@@ -116,11 +116,7 @@ func (inbox *Inbox) openOldest(t *trace) bool {
 		return false
 	}
 	position := t.positions[len(t.positions)-1]
-	if existing := table.byPosition[position]; existing != nil && existing.priority > priority {
-		table.queues[existing.priority].count--
-		existing.priority = priority
-		inbox.enqueueSlot(existing)
-	} else if inbox.needsTrace(position) {
+	if !inbox.raisePriority(position, priority) && inbox.needsTrace(position) {
 		checkpoint, _ := inbox.Chain.LoadCheckpoint(position)
 		if checkpoint == nil {
 			return false

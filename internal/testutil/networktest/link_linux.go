@@ -138,7 +138,19 @@ func (node *Node) LimitBandwidth(downlinkKbits, uplinkKbits, queueBytes int) {
 		downlinkClass, downlinkClass+1, downlinkKbits, uplinkKbits, node.Port, node.groupID, queueBytes))
 }
 
-// RemoveBandwidthLimits undoes every LimitBandwidth.
+// LimitUplink shapes only what a relay sends, so that it can apply to many nodes. LimitBandwidth gives each packet the class of one of its ends.
+func (node *Node) LimitUplink(uplinkKbits, queueBytes int) {
+	node.Network.Helper()
+	node.setFault(faultBandwidth, uplinkKbits < minUplinkKbits)
+	node.Network.RunScript(fmt.Sprintf(`ip link set lo mtu 1500 gso_max_size 3000
+		tc qdisc show dev lo | grep -q htb || tc qdisc add dev lo root handle 1: htb
+		tc class add dev lo parent 1: classid 1:%[1]d htb rate %[2]dkbit; tc qdisc add dev lo parent 1:%[1]d bfifo limit %[5]d
+		nft 'table inet shaping { chain output { type filter hook output priority 10
+			th sport %[3]d meta priority set "1:%[1]d"; ct mark %[4]d ct direction original meta priority set "1:%[1]d"; }; }'`,
+		2+2*(node.groupID-firstGroupID), uplinkKbits, node.Port, node.groupID, queueBytes))
+}
+
+// RemoveBandwidthLimits undoes every LimitBandwidth and LimitUplink.
 func (network *Network) RemoveBandwidthLimits() {
 	network.RunScript("tc qdisc delete dev lo root; nft delete table inet shaping")
 	network.Nodes.setFault(faultBandwidth, false)
