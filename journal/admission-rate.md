@@ -1,3 +1,55 @@
 # One admission rate, from what the relays' uplinks carry
 
-The rules are in [the protocol](../docs/protocol.md#overload). They replace [the earlier controls](overload-control.md).
+The rules are in [the protocol](../docs/protocol.md#overload). They replace [the earlier controls](overload-control.md). Figures are single simulator runs unless stated.
+
+## Problem
+
+At d30afc45, `overload-with-churn.toml` had 2,251 late deliveries with seed 91807. The meter counted tips, so small ones were refused from 500 a second on, and large ones were admitted far beyond thin uplinks.
+It learned of those only from a backlog of 8 s. Each node had its own estimate, so the others filled what one gave up. And it inferred shedding from IDs, which [senders choose](bugs/chosen-ids-fake-overload.md).
+
+## Where the rate comes from
+
+| Source | Verdict |
+|---|---|
+| The checkpoints publish it | Not built. It needs a header version, ends with the directories, and lets a corrupt leader set it |
+| Relays report their load, and nodes integrate it | Not built. A load follows admission after 5 s, so the loop can oscillate |
+| **Relays report the rate that would fill their uplink** | It hardly depends on the load, so it is known before an overload. Nodes probe 8 random relays a second anyway |
+
+The median lies between the 36th and the 64th percentile of the honest values if 22% of the answers lie. In the test's model, a quarter of liars with any report cause no refusal at 200 tips a second, and keep an overload within
+75 to 115% of the capacity. Colluders that really download more do lower it, up to the third of the offers that each link may request. That was not measured.
+
+Relays also report their probability. A node divides the arrivals by the median of those, and not by its own, or the nodes' values would drift apart and a restarted one would stay at 1.
+
+## The hidden demand
+
+Arrivals divided by the admitted share give the demand only while everything arrives. Saturated uplinks, shedding leaves and full trees all hide it. The first rows are from the fluid model in `meter_test.go`,
+with a fivefold demand on 20 Mbit/s. The others are from a shortened `overload-with-churn.toml`, whose uplinks carry about 100 tips a second.
+
+| Version | Result |
+|---|---|
+| Back off once the mean rate reaches the ceiling, and double back | Reacts after 11 s, with a queue of 36 s. With a lag 2 s longer than assumed, a twofold demand oscillates for ever |
+| A fast mean for the onset; afterwards step to the estimate and hold it for one lag | 8 s and 27 s. Stable for lags of 2 to 5 s |
+| That in the simulator | The relays' estimate was 170 a second at first, so the ceiling was never reached. The uplinks stayed full for 80 s, with 7,869 late deliveries |
+| Relays also report a backlog, and history keeps a quarter | None late, but four pauses in 90 s, because each estimate was too low |
+| **Resume with at most half; a lasting backlog caps a relay's report; chance alone causes no pause** | One pause, and then 64 to 99 tips a second |
+
+Withholding offers, which [lowers latency](uplink-scheduler.md#latency), then hid the backlog from the neighbors' lag. So a relay also reports a full uplink.
+A capacity of 80% filled 86% of the spare upload, because droppers report high values, and 7 of 8 seeds of `overload-starves-history.toml` were late. It is now 75%.
+
+**Flash crowds** needed the IDs because leaves hid them too well. Leaves now release 1.5 times the capacity, so a crowd is an excess like any other, and faking one takes a real flood.
+Its retries would still come in one wave, so they are spread over up to 16 rounds.
+
+**Floods** do not follow the probability, and the first version refused half of the honest tips during one. Once tokens are required, tips without one no longer count as demand.
+
+**Small tips** count down to 40% toward `max_broadcast_rate`. Raising that parameter instead would have raised the cover of networks under 20,000 desks, and doubled the least download budget.
+The directories adopt the discount like their other parameters, in two bytes that were always 0, so stored logs replay unchanged. A desk with the least download budget can exceed it beyond 600 tips a second.
+
+
+## What remains
+
+- **A burst beyond what gossip carries still causes refusals after its end.** In the model, 700 large tips a second for 10 s are followed by 4 s of refusals on uplinks of 50 Mbit/s. On 20 Mbit/s it is 13 s, because a backlog must drain. Small tips cause none.
+- **An overload of feeds can cycle.** On real processes, its first backlog enforced tokens, which paused the feeds for 45 s, and they overloaded the network again afterwards. One of three runs then left a stored tip pending for over 30 s, judging by its duration.
+  A relay now reports a flood only once its backlog has outlasted the feedback lag. The feeds' own limiter remains for the same reason.
+- **`thin-uplinks.toml` cannot be carried.** Its 342 honest relays have 4,500 Mbit/s beside their cells, which is 145 tips a second for 900 desks. It refused 35%, with a p50 of 17 s, most of it from the first 40 s.
+  At 100 tips a second, half of the desks on 1 Mbit/s delay the acceptance by 0.2 s at the median. They get tips late themselves, because their requests wait behind their cells: 3.5 s to 99% instead of 1.3.
+- **Uplinks of 10 Mbit/s lose a seventh of the default tree's cells** even without tips, so stored tips take minutes in `overload-with-churn-1000.toml`.

@@ -1,5 +1,7 @@
 # Surviving a flash crowd without slowing a normal day
 
+[One admission rate](admission-rate.md) has replaced the senders' side of this design.
+
 ## Problem
 
 When a story breaks, 35,000 desks submit in one round, which is 70 s of the network's capacity. Cover hides that from

@@ -482,7 +482,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Raising `max_broadcast_rate` did not end the rationing](raised-threshold-keeps-rationing.md)
 - [A corrupt leader stopped channels by sealing rapidly](rapid-seals-stop-channels.md)
 - [A rarely matching watch reported a false gap](rare-watch-reports-false-gap.md)
-- [Partly open: the rationing delays the tips that a new epoch has voided](rationing-delays-void-tips.md)
+- [The rationing delayed the tips that a new epoch has voided](rationing-delays-void-tips.md)
 - [Read errors let liars advance a node's progress](read-errors-cause-silent-miss.md)
 - [A read outage erased delivery keys](read-outage-erases-delivery-keys.md)
 - [After a read outage, a desk failed feed tips that it had never sent](read-outage-fails-unsent-feed.md)

@@ -1,4 +1,4 @@
-# Partly open: the rationing delays the tips that a new epoch has voided
+# The rationing delayed the tips that a new epoch has voided
 
 **Found by** the random schedule 91000807. No tip was lost.
 
@@ -23,4 +23,5 @@ A holder keeps a void tip through the enforcement, so its sender does not repeat
 **What remains.** Void tips still await the end of the enforcement. Nodes that lack the void checkpoints cannot tell them from a flood, so an exemption would serve a flooder too.
 That [a returning pool starts the rationing](old-pool-starts-rationing.md) is the cause to remove.
 
-Expected failure: `rationing-delays-void-tips.toml` in `TestOpenSchedulesKeepThePromises`.
+With [the present admission](../admission-rate.md), none of 28 seeds answers late. The cause of that was not traced; a relay now counts bytes before it reports a flood.
+Test: `rationing-delays-void-tips.toml` in `TestRegressionsKeepThePromises`.
