@@ -69,7 +69,7 @@ That erases the previous root from the page cache at once, and costs no block, b
 ## The log
 
 The index's sync proved that the last commit was not torn, and kept the key of a damaged record. Notes in the next commit now do both. A note repeats only the entries of records in other sectors.
-A quiet log syncs its index after 1 s. What remains is [a power failure within that second](bugs/destroyed-entry-is-delivered-again.md), together with damage to that very commit.
+A quiet log syncs its index after 0.75 s. What remains is [a power failure within that time](bugs/destroyed-entry-is-delivered-again.md), together with damage to that very commit.
 
 Checkpoints are written twice, as a note and to their file. Pointing into the segments instead would tie two retentions together, to save 1.7% of the payload.
 

@@ -10,7 +10,7 @@ and no peer knows which came first. The node must deliver B in the first run, by
 
 A third copy of each key, such as a progress that is synced with every commit, only changes how many sectors must fail together. It would double the syncs of every node.
 
-**The last commit.** Since [a commit takes one sync](../disk-writes.md#the-log), the second copy of its keys becomes durable with the next commit, or after 1 s. If the power fails before that, and the disk also damages that commit,
+**The last commit.** Since [a commit takes one sync](../disk-writes.md#the-log), the second copy of its keys becomes durable with the next commit, or after 0.75 s. If the power fails before that, and the disk also damages that commit,
 recovery takes it for a torn write. The node rejects the cursors beyond it, and delivers its tips again. Only a second sync before the delivery could tell the two apart.
 
 Expected failures: `TestDestroyedEntryIsNotDeliveredAgain` and `TestCommitThatIsDamagedJustAfterItsSyncKeepsItsKeys`.

@@ -16,7 +16,8 @@ const (
 	// interval has passed, which bounds memory while the node catches up.
 	largeBatchSize = 3 * ioBufferSize / 4
 	// indexSyncDelay is the time after a commit at which the index is synced, unless a later commit's notes have taken its place.
-	indexSyncDelay = time.Second
+	// With the commit interval, it is thus durable within 1 s of an append.
+	indexSyncDelay = 750 * time.Millisecond
 	// retryInterval is the pause after a failed write.
 	retryInterval = time.Second
 	// commitTimeout is the time after which a commit that has synced nothing counts as failing.
