@@ -4,7 +4,7 @@
 
 A tip took 7.7 s to reach 99% of the desks at the median, and 17 s at p99. The timetable was 6.8 s of that median, because
 the copies of a [window](channel-windows.md) left in eight rounds. The p99 was a retry: 1.4% of the windows failed, and a
-study of d30afc45 traced 86% of those failures to the merge relay and its only child. The target was 4 s at p99, with at
+study of d30afc45 traced 108 of 118 such failures to the merge relay and its only child. The target was 4 s at p99, with at
 most 2.7 Mbit/s of cells.
 
 Unless stated, figures are single simulator runs of `peak.toml` on seeds that were fixed beforehand. Times are the median and
@@ -41,11 +41,11 @@ The first rows are from the study's prototype, among 1,000 peers.
 | Pairs from the merge on | Failed attempts fell from 1.0% to 0.5%, and the times stayed |
 | Slots of 150 ms instead of 200 | 7.6, 17.7 became 6.7, 15.6 |
 | Rounds of 910 ms with slots of 140, instead of 900 with 150 | 0.11 s. The worst layer had 1.6% late cells at 140 ms instead of 3.4%, but the second run also had 8,000 peers instead of 2,000. |
-| [Gossip within the uplink's rate](../docs/protocol.md#gossip) | At 200 tips/s, the worst stem layer's late cells at 140 ms fell from 1.6% among 8,000 peers to 0.7% among 6,000. |
+| [Gossip within the uplink's rate](../docs/protocol.md#gossip) | At 200 tips/s, the worst stem layer's late cells at 140 ms fell from 1.6% among 8,000 peers to 0.7% among 6,000, in a run with other rounds. |
 | Merging in the leaves instead of one layer before them | Conversations of 32 and 12 instead of 25 and 10. Among 3,000 peers, the time to the release was the same. |
 
 With a round of six slots, a relay's duties in consecutive rounds sent at the same moment. We had first blamed gossip
-for those layers' late cells. Holding gossip back before each batch cut them only from 1.9% to 1.4% in the worst layer.
+for those layers' late cells. Holding gossip back before each batch cut them only from 1.9% to 1.4% in layer 5, and from 2.0% to 1.8% in the leaves.
 
 **First hops.** The study gave each root cell a group of 12 relays, so a member could send 96 root cells, and its review proposed groups of 6.
 By calculation, 7% of such groups have at most two listed relays, which then get three times their load or more. Instead, each sender
@@ -81,9 +81,11 @@ needs up to 380 ms for its root cells, and one behind a geostationary satellite 
 
 At first, every node built its tree at the round's start. With 31 idle processes per core, that made timers 180 to 220 ms late at p97, and the
 [elastic slots](../docs/monitor.md#elastic-slots) added 1.5 to 2.2 s to every tip. A node now draws its relays and does their key agreements at a random time of the previous round.
-The work at the round's start fell from 3.77 to 0.42 ms, and is still within 2% for every copy count.
+The work at the round's start fell from 3.77 to 0.42 ms, and is still within 2% for every copy count. 200 real processes on 6 saturated cores
+then had a hop success of 0.97 to 0.99, with extensions of at most 45 ms.
 
-Slots of 130 ms with rounds of 975 ms saved nothing at the median of 6,000 peers at 200 tips/s. 0.5% of the tips were retried instead of 0.2%, which would move the p99.
+Slots of 130 ms with rounds of 975 ms would save 0.08 s at the median, by calculation. At 200 tips/s, they retried 12 of 2,403 tips among 6,000 peers.
+Slots of 140 ms had retried 3 and 10 of 1,617 among 8,000 before the uplink scheduler, and 1 after it. With the queue, 0.5% would move the p99.
 
 `retry_delay_ms` is 2,500. With 1,800, a retry would take 3.7 s instead of 4.6. But gossip took 1.5 s on 16,000 real nodes, and a needless retry shows that its sender is slow.
 
