@@ -54,6 +54,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Relay key rotation](relay-key-rotation.md)
 - [How fast retries slow down](retry-backoff.md)
 - [Counting root copies, and searching for leaks](root-copies-and-leak-search.md)
+- [What the timing of a node shows](sender-timing.md)
 - [The signed hour](signed-hour.md)
 - [A hard tree limit, and bursts of windows](tree-limit-and-window-bursts.md)
 - [Simulated results before the shared tree limit](earlier-results.md)

@@ -23,7 +23,6 @@ From reading, unless a run is named:
 
 From reading:
 
-- A neighbor may be able to time the node's work for the polls of `send`, which come every 200 ms until the acceptance.
 - After a rollback of its node, `forward` may post an earlier correction than the one that the webhook has.
 - The inbox ignores the line `retraction_reason omitted` in a secret's file. At a desk that lacks the first retraction, it asks once and then publishes a typed reason.
 - `retract` reads the secret's file once. It may miss the copy of a `send` at a second desk that starts while it waits for its node.

@@ -129,6 +129,8 @@ type Actions struct {
 	Receipts []outbox.Receipt
 	// Closures are the results of CloseChannel.
 	Closures []outbox.Closure
+	// HasBuiltTrees: the duration of the last Tick depends on whether its trees carry a tip. The driver must not let peers time it.
+	HasBuiltTrees bool
 	// NeedsRestart: the driver must stop the node and start it again from its stored state.
 	NeedsRestart bool
 }

@@ -29,6 +29,9 @@ const (
 	// maxBackdating is how much earlier than the true time input may be dated. A relay
 	// that is delayed by less can still forward its batch within the next slot.
 	maxBackdating = 200 * time.Millisecond
+	// paddedTickDuration is the least duration of a tick that builds trees. That takes 0.4 ms, and 15 µs
+	// more with a tip, which a neighbor could time by whatever leaves next (journal/sender-timing.md).
+	paddedTickDuration = 2 * time.Millisecond
 )
 
 // network is a transport.Transport. No method blocks.
@@ -48,6 +51,8 @@ type network interface {
 type driver struct {
 	network network
 	clock   localClock
+	// sleep is that of runLoop.
+	sleep func(time.Duration)
 	// These never block, because the core has at most one of each outstanding.
 	outboxWrites chan *outbox.Snapshot
 	rosterChunks chan *gossip.RosterChunk
@@ -76,6 +81,7 @@ func newDriver(core node.Core, network network, local localClock) *driver {
 	return &driver{
 		network:      network,
 		clock:        local,
+		sleep:        time.Sleep,
 		outboxWrites: make(chan *outbox.Snapshot, 1),
 		rosterChunks: make(chan *gossip.RosterChunk, 1),
 		mixedHeaders: make(chan []relay.HeaderPrefix, headerQueueCapacity),
@@ -104,6 +110,9 @@ func (driver *driver) runEventLocked(event func(now clock.Local)) {
 
 func (driver *driver) applyActions() {
 	actions := driver.core.TakeActions()
+	if actions.HasBuiltTrees { // Only a tick builds them, so this is the goroutine of runLoop.
+		driver.sleep(driver.now.Add(paddedTickDuration).Sub(driver.clock.readTime()))
+	}
 	if actions.Roster != nil {
 		driver.roster = actions.Roster
 		driver.network.SetRoster(actions.Roster)
@@ -155,7 +164,7 @@ func (driver *driver) applyActions() {
 
 // runLoop polls until ctx ends. sleep may return early.
 func (driver *driver) runLoop(ctx context.Context, sleep func(time.Duration)) {
-	for ctx.Err() == nil {
+	for driver.sleep = sleep; ctx.Err() == nil; {
 		sleep(driver.poll().Sub(driver.clock.readTime()))
 	}
 }

@@ -151,6 +151,36 @@ func TestPollIntervalFollowsTheFramesThatTheNodeSends(t *testing.T) {
 	}
 }
 
+// buildingCore takes buildDuration for each tick, which also has a packet to send.
+type buildingCore struct {
+	scriptedCore
+	buildDuration time.Duration
+}
+
+func (core *buildingCore) Tick(clock.Local) {
+	time.Sleep(core.buildDuration)
+	core.actions = node.Actions{HasBuiltTrees: true, Packets: make([]wire.AddressedPacket, 1)}
+}
+
+type timedNetwork struct {
+	recordingNetwork
+	sentAt time.Time
+}
+
+func (network *timedNetwork) SendPacket(roster.Index, wire.Packet) { network.sentAt = time.Now() }
+
+func TestOutputOfATickDoesNotShowTheTimeToBuildItsTrees(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, buildDuration := range []time.Duration{400 * time.Microsecond, 415 * time.Microsecond} {
+			network, start := &timedNetwork{}, time.Now()
+			newDriver(&buildingCore{buildDuration: buildDuration}, network, newFakeClock()).poll()
+			if delay := network.sentAt.Sub(start); delay != paddedTickDuration {
+				t.Errorf("with a build of %v, a packet left after %v; expected %v", buildDuration, delay, paddedTickDuration)
+			}
+		}
+	})
+}
+
 func TestLoopFollowsNextTick(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, backend, core := startBackend(t, nil)
