@@ -15,4 +15,7 @@ The same sweeps found two other stalls, which are fixed: [an epoch needed a with
 **Later trace.** The tokens are not the cause: cover alone takes 105 to 130% of these uplinks, whatever is admitted. Tips now keep [a quarter of the uplink](../uplink-scheduler.md), and all of four seeds still answer late.
 Relays that asked the monitor for a longer stride did not help: it rose to 2, and returned to 1 when the bitmaps stopped. Left to try: a stride that needs no monitor.
 
-Expected failure: `overload-delays-answers.toml` in `TestOpenSchedulesKeepThePromises`.
+**Less cover is enough after a cut.** The schedule of [the backlog on lossy uplinks](backlog-on-lossy-uplinks.md) keeps the promises only with its longer rounds. At its original `round_ms` of 500,
+an idle node uploads 1.4 of its 3 Mbit/s on average instead of 0.8. An independent test then got answers over 30 s after the last fault with each of six seeds.
+
+Expected failures: `overload-delays-answers.toml` and `backlog-behind-cover.toml` in `TestOpenSchedulesKeepThePromises`.
