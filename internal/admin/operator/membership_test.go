@@ -188,3 +188,10 @@ func TestOnlyAnExplicitOfferMakesAMemberARelay(t *testing.T) {
 		}
 	}
 }
+
+func TestSetSaysHowToResetARetiredParameter(t *testing.T) {
+	f := newFixture(t)
+	f.storeOverrides(Override{"merge_window", "8"})
+	checkError(t, f.set("not_anonymous=1"), "merge_window no longer exists; reset it with merge_window=default")
+	checkNoError(t, f.set("not_anonymous=1", "merge_window=default"))
+}

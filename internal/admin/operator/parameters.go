@@ -63,6 +63,9 @@ func (override Override) apply(parameters *roster.Parameters) error {
 	isNumeric := strings.Trim(override.Value, "0123456789., ") == ""
 	if document := fmt.Appendf(nil, format, override.Name, override.Value); !isNumeric ||
 		toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(parameters) != nil {
+		if slices.Contains(retiredNames, override.Name) {
+			return fmt.Errorf("%[1]s no longer exists; reset it with %[1]s=%[2]s", override.Name, defaultValue)
+		}
 		return fmt.Errorf("%s is %q; expected %s, or %q", override.Name, override.Value, expected, defaultValue)
 	}
 	return nil
