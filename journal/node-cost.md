@@ -221,8 +221,58 @@ The recent keys moved to one table per hour, which is simpler and a third smalle
 and needs a read of each file without a filter: by calculation 35 reads a second after two days at the peak. A hard bound would let a flood of renewed tips cause 9,000, so a file with frequent lookups gets a filter anyway.
 A directory's PSS was 33 to 38 MiB, of which 7 MiB were pages of its mapped database. Unmapping them would lower the figure and free nothing, so it was not built.
 
-## What remains
+### What remained
 
 [The roofline](earlier-costs.md#cost-at-the-peak-rate) is about 35 µs. Outside the onion no function has over 5% of the profile. The onion is 14% of a loaded node and 37% of an idle one, and
 code for AVX-512 IFMA would be faster, but I know of no well-kept Go library that has it. No run has lasted a day. By then the key filters, the history of mixed cells and the set of renewed tips
 add about 12 MiB to the live heap, so a relay among 50,000 members would probably exceed 40 MiB at a steady peak.
+
+## Sixth pass: the one-round trees
+
+The aim was 0.65 of d30afc45's CPU time at 200 tips/s, with the new trees. It is missed: a node took 1.17 of it before this pass, and about 1.1 after it.
+
+**Method.** Variants ran at the same time on the same four cores of a busy EPYC machine, with 20 to 48 nodes each, for 15 to 25 s. Each row is one such run,
+so gains of 1% are within the noise. `treecast-lab cost` now prints the rates of 50,000 members beside its own: it mixes 38 to 39 cells a second where they
+mix 38.2, and builds as many trees. d30afc45 mixes 11. The relays of a network that leaves out 20% as droppers mix a quarter more.
+
+| Work, before the pacing of cells | Share of the profile |
+|---|---|
+| Onion: building 13, peeling 5. Nearly all is X25519 | 19% |
+| TCP and TLS | 16% |
+| Gossip: state, parsing, hashing and signatures | 19% |
+| Disk | 10% |
+| Go's scheduler and monitor thread | 9% |
+| Datagrams | 10% |
+| API stream | 4% |
+| Garbage collection, without allocation | 2% |
+
+| Change | Commit | Share of a core, % | Own gain | Price |
+|---|---|---|---|---|
+| Huge pages for the heap | `42f6ab92` | 3.156 to 3.078 | 2.5% | 3 to 4 MiB |
+| `GOGC` up to 250 within the heap's goal | `6da9498a` | 3.078 to 2.951 | 4% | 3.5 MiB |
+| One datagram per cell within a jumbo subnet, measured by treating loopback as one | `d2b81a17` | 2.951 to 2.864 | 3%, and 109 datagrams a second instead of 309 | No parity there. Loopback keeps the fragments, so no other figure has this gain |
+| A pair key for every member, not for 65,536 | `b9064cce` | Not timed | Only a monitor of more members gains | 32 bytes per member |
+| [Groups of two cells](cell-pacing.md) | `e18d9407` | 2.900 to 3.040 | -5% | |
+
+Earlier passes had rejected the first two for their memory. The heap's goal bounds both, and the simulator already asked for huge pages through a public interface.
+
+| Tried and not kept | Share of a core, % | Why not |
+|---|---|---|
+| Eight X25519 products at once with AVX-512 IFMA, for the seals (`0f1529cf`, reverted) | 3.132 to 2.835, and 1.614 to 1.363 without tips. A product takes 6 µs instead of 19 | Anonymity would rest on our own assembly. I found no Go library that has it |
+| `GOMAXPROCS=1` | 3.074 to 2.787 | Peers could time disk writes and requests |
+| Polling every 50 ms | 3.058 to 3.014 | Ticks now cause most wake-ups. Each hop of gossip would take up to 37 ms longer, by calculation |
+| Polling every 12 ms | 3.058 to 3.250 | It would save up to 20 ms per hop. Among 24 nodes, the median from release to 99% was 0.55 to 0.56 s at all three intervals |
+
+These were not built:
+
+- **`sendmmsg`, `recvmmsg` and a clock without a system call.** I expected the 1,100 system calls a second to matter. Entering and leaving the kernel is 1.7% of the
+  profile for all of them, and a cell is already one call. The rest is work per packet.
+- **Batch inversion** could save 2%, but both libraries invert inside their calls. Tables for the recipient's key would take 30 kB per relay.
+- **Stored pair keys.** Deriving all of 50,000 takes about 2 s once per process, by calculation, so a file of secrets would only help a node that restarts often. It is
+  about 0.3% of a core in a node's first ten minutes, which `cost` leaves out.
+- **Fewer threads.** A poll already wakes only one. Of 173 wake-ups a second, 73 are in the poller, 36 in the monitor thread, 25 in syncs, and 26 in threads that look for work.
+
+On four cores, 28 nodes per core kept the full pace and lost no cells, with the cores 85% busy. At 34 per core the monitor slowed the trees to a half or a third.
+The only saturated 150 ms of a round began 0.3 s after the release, when the nodes commit and stream its tips.
+
+Reaching 0.65 would take vector X25519 for seals and peels (about 13%), gossip in fewer frames (15% in a study of stripes), and as much again from items of 1 to 2% each.
