@@ -229,9 +229,19 @@ add about 12 MiB to the live heap, so a relay among 50,000 members would probabl
 
 ## Sixth pass: the one-round trees
 
-The aim was 0.65 of d30afc45's CPU time at 200 tips/s, with the new trees. It is missed: a node took 1.17 of it before this pass, and about 1.1 after it.
+The aim was 0.65 of d30afc45's CPU time at 200 tips/s, with the new trees. It is missed. These are three alternating runs of each commit on an idle machine, with 32 nodes on eight cores:
 
-**Method.** Variants ran at the same time on the same four cores of a busy EPYC machine, with 20 to 48 nodes each, for 15 to 25 s. Each row is one such run,
+| Share of a core, % | d30afc45 | `28cd4913` | Ratio of the medians |
+|---|---|---|---|
+| 200 tips/s | 2.97, 2.64, 2.62 | 3.18, 3.07, 3.13 | 1.19 |
+| That in channels of 8 | 3.60, 3.36, 3.29 | 3.82, 3.68, 3.80 | 1.13 |
+| No tips, at the full pace | 1.15, 1.12, 1.26 | 1.70, 1.67, 1.72 | 1.47 |
+| The busiest directory at 200 tips/s | 13.6, 12.8, 13.0 | 9.2, 9.2, 9.3 | 0.71 |
+
+From release to 99%, the median stayed at 0.5 s, and the p99 rose from 0.71 or 0.72 s to between 0.85 and 1.08 s. Its cause was not traced.
+On shared, busy cores the first ratio was 1.17 before this pass and 1.11 near its end. The pacing of cells takes back most of what the pass gained.
+
+**Method of the rows below.** Variants ran at the same time on the same four cores of a busy EPYC machine, with 20 to 48 nodes each, for 15 to 25 s. Each row is one such run,
 so gains of 1% are within the noise. `treecast-lab cost` now prints the rates of 50,000 members beside its own: it mixes 38 to 39 cells a second where they
 mix 38.2, and builds as many trees. d30afc45 mixes 11. The relays of a network that leaves out 20% as droppers mix a quarter more.
 
@@ -275,4 +285,4 @@ These were not built:
 On four cores, 28 nodes per core kept the full pace and lost no cells, with the cores 85% busy. At 34 per core the monitor slowed the trees to a half or a third.
 The only saturated 150 ms of a round began 0.3 s after the release, when the nodes commit and stream its tips.
 
-Reaching 0.65 would take vector X25519 for seals and peels (about 13%), gossip in fewer frames (15% in a study of stripes), and as much again from items of 1 to 2% each.
+Reaching 0.65 would take vector X25519 for seals and peels (about 13%), gossip in fewer frames (15% in a study of stripes), and more than either from items of 1 to 2% each.
