@@ -41,7 +41,7 @@ Its retries would still come in one wave, so they are spread over up to 16 round
 
 **Floods** do not follow the probability, and the first version refused half of the honest tips during one. Once tokens are required, tips without one no longer count as demand.
 
-**Small tips** count down to 40% toward `max_broadcast_rate`. Raising that parameter instead would have raised the cover of networks under 20,000 desks, and doubled the least download budget.
+**Small tips** count down to 40% toward `max_broadcast_rate`. Raising that parameter instead would have raised the cover of middle-sized networks, and doubled the least download budget.
 The directories adopt the discount like their other parameters, in two bytes that were always 0, so stored logs replay unchanged. A desk with the least download budget can exceed it beyond 600 tips a second.
 
 

@@ -5,7 +5,7 @@ The rules are in [the protocol](../docs/protocol.md#gossip). Figures are single 
 ## Problem
 
 At d30afc45, `morning-return.toml` broke P1 at the ordinary peak: a quarter of 80 desks return after 60 s, and seed 40417 had 7,524 late deliveries.
-The study that found it blamed the lack of priorities. A trace of the bodies that each node served showed three causes, and that was the smallest.
+A trace of the bodies that each node served showed three causes.
 
 1. **The first neighbor to offer a tip served it.** Relays have tips first, so each uploaded 330 to 390 new tips a second of the about 450 that its uplink carries.
    The desks behind NAT, half of all, uploaded 20. Only relays keep history, and it got 50 to 95 bodies a second from each.
