@@ -10,10 +10,10 @@ const (
 	maxUsualLag = time.Second
 	// maxLeadDuration bounds floodReporter.leadDuration either way.
 	maxLeadDuration = 20 * time.Second
-	// Honest senders end an excess within the feedback lag, and their backlog drains within floodDuration. Tips that
+	// Honest senders end an excess within the feedback lag, and most backlogs drain within floodDuration. Tips that
 	// go on exceeding the capacity come from a member that ignores admission. So do those that take floodLoad of it
 	// at floodProbability, unless the demand is so high that it should be rationed too.
-	floodDuration    = 20 * time.Second
+	floodDuration    = 10 * time.Second
 	floodLoad        = 0.9
 	floodProbability = 1.0 / 16
 )
