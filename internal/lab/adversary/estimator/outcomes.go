@@ -57,7 +57,7 @@ type outcomeModel struct {
 	otherFailureShare float32
 }
 
-// fitOutcomeModel compares the share of the late broadcasts on timers with that of the expected failures.
+// fitOutcomeModel compares the expected failures with the broadcasts that are late on their timers, and with the retries that nobody saw.
 // What a failure reveals depends on how rare the other ones are.
 func (a *analysis) fitOutcomeModel(summaries []roundSummary, broadcasts []broadcast) {
 	a.outcomesByRound = map[uint64]outcomes{}
@@ -67,13 +67,20 @@ func (a *analysis) fitOutcomeModel(summaries []roundSummary, broadcasts []broadc
 		}
 	}
 	var excessCount, attemptCount float32
-	for _, sent := range broadcasts {
-		if a.hasMerge() && sent.predecessor != nil && sent.firstRound != 0 {
-			firstRound, failedRounds := sent.firstRound, a.listLateAttempts(&sent)
-			if attemptCount++; len(failedRounds) > 0 {
-				firstRound, excessCount = failedRounds[len(failedRounds)-1], excessCount+1
-			}
-			excessCount -= a.computeMean(a.outcomesByRound[firstRound].failures, firstRound)
+	addAttempt := func(round uint64, hasFailed bool) {
+		if attemptCount++; hasFailed {
+			excessCount++
+		}
+		excessCount -= a.computeMean(a.outcomesByRound[round].failures, round)
+	}
+	for index := 0; index < len(broadcasts) && a.hasMerge(); index++ {
+		sent := &broadcasts[index]
+		if failedRounds := a.listLateAttempts(sent); sent.predecessor != nil && sent.firstRound != 0 {
+			addAttempt(slices.Min(append(failedRounds, sent.firstRound)), len(failedRounds) > 0)
+		}
+		for later := 1; later < len(sent.rounds); later++ {
+			retry := sent.rounds[later-1] + uint64(a.countRetryRounds(sent.rounds[later]))
+			addAttempt(retry, sent.rounds[later] >= 2*retry-sent.rounds[later-1])
 		}
 	}
 	a.otherFailureShare = max(excessCount/(attemptCount+1), minFailureShare)
