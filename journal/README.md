@@ -33,6 +33,8 @@ The [bugs](bugs/README.md) have an index of their own.
 ## Trees and anonymity
 
 - [The adversary's log, estimators and behaviors](adversary.md)
+- [One likelihood for the scripted colluders](joint-estimator.md)
+- [Anonymity of the windows](window-results.md)
 - [Colluders that flood batches](batch-flooding.md)
 - [Busy desks, feeds, channel ends and outages](busy-desks.md)
 - [One account per channel, and the tree that pays for it](channel-account.md)

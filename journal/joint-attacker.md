@@ -172,7 +172,7 @@ The scripted joint attacker was run against 693 timed channels of 12 tips among 
 | From failures | 0.017 | 0.005 |
 | Named | 4.4% | 2.3% (upper end 3.8) |
 
-So the budget is not optimistic there. Its attacker also uses uptime, the retry deadline and a corrupt monitor. The gap in the failures is not explained.
+So the budget is not optimistic there. Its attacker also uses uptime, the retry deadline and a corrupt monitor. [The estimator's entry](joint-estimator.md) discusses the gap in the failures.
 
 The p99 of these sizes is a round above the median, because 2 to 3% of the tips wait behind their desk's previous one. The model's queue is
 stationary, which overstates the wait when a load of 10 s overloads the busiest desks.

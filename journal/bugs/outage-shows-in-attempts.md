@@ -47,7 +47,7 @@ If a user stops the desk just after sending, it is right for [published tips too
 | Delay a requested stop until the tip has returned | Only a sender would linger, and it would stop at a fixed time after its tip's release. That names it without any withholding. It also does nothing for a crash or a suspension |
 | Send a second window in advance | It doubles every tip's exposure and load, and a desk can stop before that window has left |
 
-**Measured.** The seeds were fixed beforehand, and [the results](../../docs/results.md#crashing-senders) have the shares. If a tenth of the senders crash within 11 s and leaves withhold all tips, 56 of 9,544 tips are affected, which is about 6% of those senders' tips.
+**Measured.** The seeds were fixed beforehand, and [the results](../window-results.md#crashing-senders) have the shares. If a tenth of the senders crash within 11 s and leaves withhold all tips, 56 of 9,544 tips are affected, which is about 6% of those senders' tips.
 Colluders named only 2 of the 56, because dozens of desks stop in any 15 s of that run. Had they named all, that would be 0.6% of all tips and 6% of the retried ones.
 With the assumed outages, 1% of the desks stop in an hour, so a sender stops within 15 s of an attempt about once in 24,000 times.
 

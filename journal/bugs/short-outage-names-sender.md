@@ -4,7 +4,7 @@ Found while measuring [renewal](withheld-tip-fails-before-expiry.md). An indepen
 
 **Symptom.** Colluders that always guess the desk that has just returned named 34 and 37% of the retried tips in two simulations of 1,000 peers, in which 9% of the senders crashed.
 The lab had reported 0.3%, because no estimator tried that guess and such tips did not count as retried. With `returned_desk`, `crashing-senders.toml` and seed 44001 named 42.2% (32.1 to 52.9) of 83 retried tips.
-The [results](../../docs/results.md#crashing-senders) have the figures with the fix, and `TestTipsOfCrashingSendersKeepP4` checks a short form, which named 5.4% (7.6) without it.
+The [results](../window-results.md#crashing-senders) have the figures with the fix, and `TestTipsOfCrashingSendersKeepP4` checks a short form, which named 5.4% (7.6) without it.
 
 **Cause.** A tip was deferred only if its hour had passed. Otherwise it left seconds after the restart.
 
