@@ -30,6 +30,9 @@ standard error. The queries were in 1,353 of those rounds.
 **Fix.** Equal work in the outbox would be hard to keep, so the driver pads that tick to 2 ms, and sends and reads nothing meanwhile. That costs
 one wake-up per round. The signal now lasts until the tick's output has left.
 
+Eight later runs with 6,512 trees all passed, and both controls were found. The tip's slope was +5 ± 6 µs, from -34 to +46 in single runs. The machine was
+saturated, so that fits zero but does not rule out the earlier 15 µs. Only a unit test of the driver shows the padding exactly. The receipt's +138 µs did not recur.
+
 **Not covered.**
 
 - A host that needs over 2 ms for the tick is not padded. Neither is a round whose bitmap changed after its planning, which takes 4 ms.
