@@ -45,11 +45,27 @@ Its retries would still come in one wave, so they are spread over up to 16 round
 The directories adopt the discount like their other parameters, in two bytes that were always 0, so stored logs replay unchanged. A desk with the least download budget can exceed it beyond 600 tips a second.
 
 
+## Results
+
+The seeds 720001 to 720005 were fixed beforehand. The runs precede the last two changes: the earlier report of a flood, and the pause of cells that exceed an uplink.
+
+| Scenario | Runs | P1 and P5 | Refused | Submission to 99%, p50 |
+|---|---|---|---|---|
+| `morning-return.toml`, seed 40417 | 1 | Kept; before, 7,524 late | 0.4% | 2.9 s; before, 4.3 s |
+| `morning-return.toml` | 5 | Kept | 0.2, 1.2, 15, 19 and 20% | 2.7 to 31 s |
+| `overload-with-churn.toml`, seed 91807 | 1 | Kept; before, 2,251 late | 80%; before, 78% | 9.7 s; before, 15.5 s |
+| `overload-with-churn.toml` | 5 | Kept | 80 to 81% | 8.8 to 12.2 s |
+| `overload.toml` with 1,000 peers, and `max_broadcast_rate` 20 for a crowd of 35 s | 4, and one stopped while it awaited a deferral | Kept | Under 1% | 18 to 22 s |
+| `small-tips.toml` with 2,000 peers | 1 | Kept | 7 of 19,898 | 4.0 s |
+| `overload-with-churn-1000.toml`, without `require_recovery` | 1 | **429 deliveries of history were late** | 76% | 24 s |
+
+In the one slow mass return that was traced, the crash had taken the directories' quorum. The returning desks then fetched 12,000 pooled tips as new ones, which filled the uplinks, and refusals lasted 45 s.
+
 ## What remains
 
 - **A burst beyond what gossip carries still causes refusals after its end.** In the model, 700 large tips a second for 10 s are followed by 4 s of refusals on uplinks of 50 Mbit/s. On 20 Mbit/s it is 13 s, because a backlog must drain. Small tips cause none.
 - **An overload of feeds can cycle.** On real processes, its first backlog enforced tokens, which paused the feeds for 45 s, and they overloaded the network again afterwards. One of three runs then left a stored tip pending for over 30 s, judging by its duration.
-  A relay now reports a flood only once its backlog has outlasted the feedback lag. The feeds' own limiter remains for the same reason.
+  A relay now reports a flood only once its backlog has outlasted the feedback lag, whose gain was not measured. The feeds' own limiter remains for the same reason.
 - **`thin-uplinks.toml` cannot be carried.** Its 342 honest relays have 4,500 Mbit/s beside their cells, which is 145 tips a second for 900 desks. It refused 35%, with a p50 of 17 s, most of it from the first 40 s.
   At 100 tips a second, half of the desks on 1 Mbit/s delay the acceptance by 0.2 s at the median. They get tips late themselves, because their requests wait behind their cells: 3.5 s to 99% instead of 1.3.
 - **Uplinks of 10 Mbit/s lose a seventh of the default tree's cells** even without tips, so stored tips take minutes in `overload-with-churn-1000.toml`.

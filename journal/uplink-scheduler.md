@@ -33,6 +33,8 @@ The scheduler and the balancing were built together, and not measured apart. The
 **Priorities are strict for a second, and then have floors.** Pure priorities failed twice. In an overload, history starved for the 30 s in which the first backlog drained, although it consists of accepted tips and
 the new ones carry no promise yet. Where cover alone exceeded the uplinks, gossip got one body a second, and one run never recovered.
 
+That quarter first existed only in the node. Once cells were paced evenly, they kept the router full, TCP got nothing, and none of four seeds of that scenario recovered. Cells now pause for it, and all four do.
+
 **Directory messages and new checkpoints do not wait at all.** Queuing them behind cells would halt the chain at a directory whose `upload_mbit_s` is below its packets. They have their own windows, and at most 30 ms of tips are ahead of them.
 
 **Gossip no longer exceeds `upload_mbit_s`.** It used to while no cells were due, and left the real rate to TCP. That queue is what delayed everything else.

@@ -49,11 +49,11 @@ func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells [
 }
 
 // sendDueCells sends the groups that are due, unless this node has stalled past
-// their slot.
+// their slot, or cells exceed its uplink.
 func (relay *Relay) sendDueCells(now clock.Local) {
 	for len(relay.groups) > 0 && relay.groups[0].sendAt <= now {
 		for _, cell := range relay.groups[0].cells {
-			if now >= relay.groups[0].deadline {
+			if now >= relay.groups[0].deadline || !relay.Uplink.AdmitCell(now) {
 				relay.Counters.Increment(counter.CellDroppedUnsent)
 				continue
 			}

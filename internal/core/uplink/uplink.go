@@ -53,8 +53,9 @@ type Budget struct {
 	nanosecondsPerByte float64
 	idleAt             clock.Local
 	// From starvedAt on, waiting traffic may join the present queue.
-	starvedAt     clock.Local
-	busyDurations [classCount]time.Duration
+	// Until shedUntil, cells are dropped.
+	starvedAt, shedUntil clock.Local
+	busyDurations        [classCount]time.Duration
 }
 
 // NewBudget returns the budget of an uplink with the given rate.
@@ -85,6 +86,15 @@ func (budget *Budget) Spend(now clock.Local, class Class, size int) {
 // HasSpare reports whether waiting traffic may leave at now.
 func (budget *Budget) HasSpare(now clock.Local) bool {
 	return budget.GetQueueDelay(now) < maxQueueDelay || now >= budget.starvedAt
+}
+
+// AdmitCell reports whether a cell may leave at now. Once cells have kept a long queue for starvationTimeout, they pause until
+// it has drained and the links have had their share, because TCP gets nothing from a router that datagrams keep full.
+func (budget *Budget) AdmitCell(now clock.Local) bool {
+	if now >= max(budget.starvedAt, budget.shedUntil) && budget.GetQueueDelay(now) > maxDebt/2 {
+		budget.shedUntil = budget.idleAt.Add(starvationTimeout / (starvedShareDivisor - 1))
+	}
+	return now >= budget.shedUntil
 }
 
 // GetQueueDelay returns how long the uplink needs for what has been sent until now.

@@ -45,6 +45,22 @@ func TestCellsBeyondTheRateLeaveAQuarterToTips(t *testing.T) {
 	}
 }
 
+func TestCellsPauseOnlyIfTheyExceedTheRate(t *testing.T) {
+	for cellSize, isPauseExpected := range map[int]bool{11_000: false, 20_000: true} {
+		budget, hasPaused := uplink.NewBudget(1), false
+		for now := start; now < start.Add(10*time.Second); now = now.Add(100 * time.Millisecond) {
+			if !budget.AdmitCell(now) {
+				hasPaused = true
+				continue
+			}
+			budget.Spend(now, uplink.ClassControl, cellSize)
+		}
+		if hasPaused != isPauseExpected {
+			t.Errorf("with %d bytes in each 100 ms at 1 Mbit/s, the pause is %t; expected %t", cellSize, hasPaused, isPauseExpected)
+		}
+	}
+}
+
 func TestBusyDurationOmitsLowerClasses(t *testing.T) {
 	budget := uplink.NewBudget(8)
 	for class, size := range map[uplink.Class]int{uplink.ClassControl: 1000, uplink.ClassNewTips: 2000, uplink.ClassHistory: 4000} {
