@@ -55,9 +55,12 @@ The seeds 720001 to 720005 were fixed beforehand. The runs precede the last two 
 | `morning-return.toml` | 5 | Kept | 0.2, 1.2, 15, 19 and 20% | 2.7 to 31 s |
 | `overload-with-churn.toml`, seed 91807 | 1 | Kept; before, 2,251 late | 80%; before, 78% | 9.7 s; before, 15.5 s |
 | `overload-with-churn.toml` | 5 | Kept | 80 to 81% | 8.8 to 12.2 s |
-| `overload.toml` with 1,000 peers, and `max_broadcast_rate` 20 for a crowd of 35 s | 4, and one stopped while it awaited a deferral | Kept | Under 1% | 18 to 22 s |
+| `overload.toml` with 1,000 peers, and `max_broadcast_rate` 20 for a crowd of 35 s | 4 of 5 | Kept | Under 1% | 18 to 22 s |
 | `small-tips.toml` with 2,000 peers | 1 | Kept | 7 of 19,898 | 4.0 s |
 | `overload-with-churn-1000.toml`, without `require_recovery` | 1 | **429 deliveries of history were late** | 76% | 24 s |
+
+Seed 720003 of the crowd has no verdict. It was stopped after 4,000 s of drain, which only a deferral extends that far.
+Of the 429 late deliveries only the first was examined. That tip took 40 s to spread in the first backlog and was accepted at 45 s, so it resembles [a late report](bugs/late-report-outruns-catch-up.md).
 
 In the one slow mass return that was traced, the crash had taken the directories' quorum. The returning desks then fetched 12,000 pooled tips as new ones, which filled the uplinks, and refusals lasted 45 s.
 
