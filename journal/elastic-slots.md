@@ -11,7 +11,7 @@ of 8 and 17 s to 36 and 72 s when their host lost a quarter of its CPU time. Slo
 |---|---|
 | The share of late cells, or a percentile of their arrival times | The prototype's. Rejected: late cells cost colluders nothing, so they could always force the longest slots |
 | The success of path probes | Rejected: drops look the same, and longer slots do not help against those |
-| **Each relay's own probes and timers** | Chosen. The value does not depend on the slots, so there is no control loop |
+| **Each relay's own probes and timers** | Chosen. The value does not depend on the slots, so there is no control loop and no state |
 
 A probe's reply has the receiver's network time, which gives the one-way delay with the clocks' error, as a cell meets it. Colluders own the slowest replies, so a relay extrapolates from
 its 25th and 65th percentiles. A fifth of liars then move its estimate within 0.9 to 1.5 times the longest honest delay (`TestTransitDelayFollowsTheHonestRelays`). In `peak.toml`, that
@@ -29,9 +29,6 @@ Each cell is the median and p99 to 99% of 1,000 simulated peers, one run with se
 | The extension is 1.25 times the excess, and only the daemon subtracts its polling | 6.2, 15.8 s | 5.2, 6.3 s |
 | **The onset of congestion excludes nobody** | **6.2, 7.3 s** | Not run |
 | The same among 3,000 peers, seed 5501 (target: 8 s) | 6.2, 7.4 s | 5.3, 6.3 s |
-| Seed 5502, with the merge in the leaves and senders' deliberate skips | 6.1, **8.8 s** | 5.1, 6.6 s |
-
-In that last run with jitter, 0.7% of the tips were retried, and 0.33% are skipped by design. Those and the tips that waited for their desk's previous one set the p99.
 
 **A wrong guess** was that jitter still needed longer slots. The hops failed for another reason: in the seconds before the first extension, late cells had excluded honest relays. They filled the
 bitmap for 100 s, and droppers stayed in the pools. The monitor now undoes the last 8 s of exclusions when the delays double. A smaller step would let colluders, who can move the value by half, stay immune.
@@ -51,10 +48,6 @@ These are the timers' delays at the 97th percentile, as reported by the relay th
 | 24 nodes per core, saturated | 90 to 420 ms | 30 to 420 ms | Mostly 88 to 99%, and 68% at the worst |
 
 The first two rows were the cost of all nodes of a host building their trees at once. A guard of 85 ms suffices without that.
-
-On a nearly full host, those extensions were too short. With 1,000 real nodes on 32 cores they were 40 to 65 ms, while 3 to 4% of the cells were late or unsent and a tenth of the tips were retried. The busiest tenth of the nodes
-report about twice the shared delay, and the extension fell between bursts. The timers' delay therefore counts twice, and a bitmap lowers the extension by at most a twelfth while hosts are busy. With a factor of 1.5, two pairs of runs of 78 saturated nodes
-went from 95.3 to 96.3% and from 96.4 to 98.4% of the hops, but other work disturbed them. The other figures of this entry precede that change.
 
 ## The stride
 

@@ -16,12 +16,6 @@ import (
 const (
 	// A slot that is too short costs far more than one that is too long, so the extension is extensionFactor times the excess over guard_ms.
 	extensionFactor = 1.25
-	// Most late cells are those of the busiest nodes, whose timers are schedulingFactor times as late as the shared value.
-	schedulingFactor = 2
-	// The delays of busy hosts come and go faster than bitmaps follow. So from busySchedulingDelay
-	// on, each bitmap lowers the extension by at most 1 in extensionFallDivisor.
-	busySchedulingDelay  = 20 * time.Millisecond
-	extensionFallDivisor = 12
 	// Congestion has begun if the delays are congestionFactor times what the slots allowed a few seconds ago. Colluders
 	// can change the delays only by a factor of about 1.5. The relays report them within congestionDuration.
 	congestionFactor   = 2
@@ -67,14 +61,10 @@ func (monitor *Monitor) findSharedDelay(now clock.Local, getDelay func(wire.Dela
 func (monitor *Monitor) computeSlotExtension(now clock.Instant) time.Duration {
 	guard, present := roster.ToDuration(monitor.Roster.Parameters.GuardMs), monitor.Availability.GetNewest(now.Network).SlotExtension()
 	sumDelays := func(delays wire.Delays) time.Duration {
-		return delays.Transit.Duration() + schedulingFactor*delays.Scheduling.Duration()
+		return delays.Transit.Duration() + delays.Scheduling.Duration()
 	}
 	excess := monitor.findSharedDelay(now.Local, sumDelays, guard+time.Duration(float64(present)/extensionFactor)) - guard
-	var held time.Duration
-	if monitor.findSharedDelay(now.Local, func(delays wire.Delays) time.Duration { return delays.Scheduling.Duration() }, 0) >= busySchedulingDelay {
-		held = present - max(present/extensionFallDivisor, wire.DelayUnit)
-	}
-	return min(max(time.Duration(extensionFactor*float64(excess)), held, 0), schedule.MaxSlotExtension)
+	return min(max(time.Duration(extensionFactor*float64(excess)), 0), schedule.MaxSlotExtension)
 }
 
 func (monitor *Monitor) hasCongestionBegun(now clock.Network, extension time.Duration) bool {

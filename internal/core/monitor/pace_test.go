@@ -16,7 +16,7 @@ func (f *fixture) reportDelays(slowCount roster.Index, extension time.Duration) 
 	for member := range roster.Index(memberCount) {
 		delays := wire.Delays{Transit: 1}
 		if member < slowCount {
-			delays = wire.Delays{Transit: wire.NewDelay(roster.ToDuration(f.Roster.Parameters.GuardMs)), Scheduling: wire.NewDelay(extension / 2), Queueing: wire.NewDelay(extension)}
+			delays = wire.Delays{Transit: wire.NewDelay(roster.ToDuration(f.Roster.Parameters.GuardMs)), Scheduling: wire.NewDelay(extension), Queueing: wire.NewDelay(extension)}
 		}
 		f.monitor.HandleHeartbeat(f.getTime(), member, &wire.Heartbeat{Delays: delays})
 	}
@@ -31,25 +31,12 @@ func TestSlotsAreExtendedOnlyForMoreRelaysThanTheFaultBound(t *testing.T) {
 		{34, time.Second, 0},
 		{37, 120 * time.Millisecond, 150 * time.Millisecond},
 		{memberCount, time.Second, schedule.MaxSlotExtension},
+		{0, 0, 0},
 	} {
 		f.reportDelays(step.slowCount, step.reported)
 		if f.run(3); f.getBitmap().SlotExtension() != step.expected {
 			t.Errorf("%d relays need %v: the extension is %v; expected %v", step.slowCount, step.reported, f.getBitmap().SlotExtension(), step.expected)
 		}
-	}
-}
-
-func TestExtensionFallsSlowlyWhileHostsAreBusy(t *testing.T) {
-	f := newFixture(t)
-	f.reportDelays(memberCount, 200*time.Millisecond)
-	f.run(3)
-	f.reportDelays(memberCount, 40*time.Millisecond)
-	if f.run(4); f.getBitmap().SlotExtension() < 150*time.Millisecond {
-		t.Errorf("the extension is %v 4 s after the delays have fallen; expected at least 150 ms", f.getBitmap().SlotExtension())
-	}
-	f.reportDelays(0, 0)
-	if f.run(2); f.getBitmap().SlotExtension() != 0 {
-		t.Errorf("the extension is %v 2 s after the hosts have become idle; expected 0", f.getBitmap().SlotExtension())
 	}
 }
 
