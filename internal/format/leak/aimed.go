@@ -7,7 +7,7 @@ import (
 )
 
 // aimedRetryShare is the most that the failures which first hops aim at one desk make up of all retries.
-const aimedRetryShare = 0.04
+const aimedRetryShare = 0.02
 
 // ComputeSkipShare returns the share of the attempts that senders must fail on purpose. A healthy
 // network has no other failures among which the aimed ones could hide (journal/bugs/rare-retries-are-named.md).
