@@ -73,3 +73,23 @@ No tip was lost or left pending in either. With 54 nodes and 110 tips/s, 33 such
 
 **Not solved.** Refusals begin only at the stride of 3, about 20 s into an overload, and public channels queue for another 10 s. Directories on a saturated host stall meanwhile, so give them a host or a priority of their own.
 Six runs of 1,000 processes with fewer cores are not in the table: their data was on one disk and the checker had no priority, and even the two with all cores left most tips unaccepted.
+
+## 1,000 real processes
+
+Each cell is one run of `bench/one-machine scenarios/one-machine-dropping.toml` on 32 cores, with the seeds 570001 to 570003. The two builds of a pair ran alternately. It has the median and p99 in seconds,
+and in parentheses the core-seconds for which the hypervisor kept the machine waiting. No run lost, repeated or corrupted a tip. The drain ended after 30 s, or 12 s in the second pair, with tips still pending in the slow runs.
+
+| Build | Load | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| d30afc45 | 40 s | 32.7, 67 (683) | 8.1, 19.6 (108) | 8.0, 18.1 (415) |
+| a01638b2: all nodes build their trees at the round's start | 40 s | 12.4, 44 (804) | 12.0, 41 (624) | 8.9, 37 (314) |
+| 347590bc: they prepare them during the previous round | 25 s | 10.4, 28 (167) | 4.1, 13.8 (8) | 3.6, 10.8 (1) |
+| e67fd0e6: and pace their cells | 25 s | 3.9, 12.8 (10) | 3.8, 12.2 (1) | 3.6, 11.3 (1) |
+| 28cd4913: and pad the tick that builds a tree | 40 s | 27.5, 65 (1,537) | 8.7, 29 (478) | 5.0, 17.0 (21) |
+| dfc67dde: timers' delays count twice, and the extension falls slowly | 40 s | 7.8, 41 (526) | 7.1, 29 (238) | 7.0, 20.7 (38) |
+
+dfc67dde was meant to remove the 3 to 4% of cells that missed their slots in the fourth row, where the extension was only 40 to 65 ms. In the only pair on a quiet host it was slower, and the other two are dominated by the
+hypervisor. So it is reverted.
+
+The cover alone keeps 17 cores busy, against 10 at d30afc45, and the load takes the rest. In the fourth row, the sampled nodes emitted under half as many trees in the last 10 s as at the start of the load, so the stride had risen.
+A desk then has 0.36 to 0.54 trees a second for its 0.29 tips, and its queue is the likely tail. We did not separate that from the retries. **The target of 6 s needs less CPU time, and not longer slots.**
