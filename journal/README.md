@@ -98,6 +98,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Strict priorities on each uplink, and requests that follow spare upload](uplink-scheduler.md)
 - [50,000 nodes on real machines](real-machine-scale.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Where the time goes with one-round trees](time-of-one-round-trees.md)
 - [The first release on real machines](first-release-on-real-machines.md)
 
 ## Desks, readers and the operator
