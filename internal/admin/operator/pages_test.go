@@ -105,16 +105,17 @@ func TestDamagedKeyOrClaimIsReported(t *testing.T) {
 	joined := f.newRequest(issued[1])
 	checkNoError(t, f.tryJoin(joined))
 	member, content := f.admit("member"), f.readFile(registryFileName)
-	for name, prefix := range map[string][]byte{
-		"an invitation's claim": issued[0].InvitationDigest,
-		"a joined key's claim":  joined.Keys.Identity[:],
-		"a member's claim":      member.Keys.Identity[:],
-		"a revoked desk's key":  []byte(`}desk 05`),
+	// The damaged byte is the first of the suffix. A desk's name is also the value of its claims, so its record follows it here.
+	for name, context := range map[string]struct{ prefix, suffix string }{
+		"an invitation's claim": {prefix: string(issued[0].InvitationDigest)},
+		"a joined key's claim":  {prefix: string(joined.Keys.Identity[:])},
+		"a member's claim":      {prefix: string(member.Keys.Identity[:])},
+		"a revoked desk's key":  {"desk 05", `0{"name":`},
 	} {
 		offset := 0
 		for _, start := range f.listPageOffsets("leaf") {
-			if index := bytes.Index(content[start:start+os.Getpagesize()], prefix); index >= 0 {
-				offset = start + index + len(prefix)
+			if index := bytes.Index(content[start:start+os.Getpagesize()], []byte(context.prefix+context.suffix)); index >= 0 {
+				offset = start + index + len(context.prefix)
 			}
 		}
 		f.flipBit(registryFileName, offset, 6)
