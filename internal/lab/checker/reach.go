@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"treecast/internal/format/roster"
 )
 
 // blockSize is the number of broadcasts analyzed in one pass over the recorders:
@@ -30,6 +32,8 @@ type reach struct {
 	// reachedAt is when ReachPercent of them had delivered, or forever.
 	reachedAt time.Duration
 	spread    spread
+	// lastPeer was the last of them to deliver, or never did.
+	lastPeer roster.Index
 }
 
 // forEachInParallel calls work for each index below count, on all cores. Each
@@ -69,6 +73,7 @@ func (checker *Checker) computeReaches() []reach {
 func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *[blockSize][]uint32) {
 	plan := checker.plan
 	var spans [blockSize]interval
+	var longestDelays [blockSize]uint32
 	for offset := range reaches {
 		reaches[offset].firstAt = checker.findFirstDelivery(first + offset)
 		reaches[offset].releasedAt = reaches[offset].firstAt
@@ -90,6 +95,9 @@ func (checker *Checker) computeBlock(first int, reaches []reach, countedDelays *
 			}
 			if checker.broadcasts[number].isStored() && !recorder.hasBudget && recorder.isPresentThroughout(spans[offset]) {
 				countedDelays[offset] = append(countedDelays[offset], delay)
+				if delay >= longestDelays[offset] {
+					longestDelays[offset], result.lastPeer = delay, roster.Index(index)
+				}
 			}
 		}
 	}

@@ -163,6 +163,27 @@ type Sample struct {
 	MaxSenderCopies int `json:"max_sender_copies,omitzero"`
 	// Pool counts the colluders too.
 	Pool PoolCounts `json:"pool"`
+	// CoreTime covers the whole host since the previous sample. It is zero without /proc.
+	CoreTime CoreTime `json:"core_time,omitzero"`
+}
+
+// CoreTime divides the time of all of a host's cores by what they did.
+type CoreTime struct {
+	UserSeconds   float64 `json:"user_s"`
+	KernelSeconds float64 `json:"kernel_s"`
+	// DiskWaitSeconds is idle time during which a disk operation was pending.
+	DiskWaitSeconds float64 `json:"disk_wait_s"`
+	// StealSeconds is the time that a hypervisor gave to others.
+	StealSeconds float64 `json:"steal_s"`
+	IdleSeconds  float64 `json:"idle_s"`
+}
+
+// Subtract returns the time since earlier.
+func (total CoreTime) Subtract(earlier CoreTime) CoreTime {
+	return CoreTime{
+		total.UserSeconds - earlier.UserSeconds, total.KernelSeconds - earlier.KernelSeconds,
+		total.DiskWaitSeconds - earlier.DiskWaitSeconds, total.StealSeconds - earlier.StealSeconds, total.IdleSeconds - earlier.IdleSeconds,
+	}
 }
 
 // Usage is what a host's honest nodes used in the plan's measurement interval.

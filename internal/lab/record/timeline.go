@@ -48,7 +48,8 @@ func (merged *Merged) computeWarningShares() map[string]float64 {
 // FormatTimeline returns one line of CSV for each host and SampleInterval.
 func (merged *Merged) FormatTimeline() string {
 	var text strings.Builder
-	text.WriteString("host,time_s,nodes,submitted,accepted,refused,deliveries,pss_mean_mib,pss_max_mib,disk_max_mib,warnings\n")
+	text.WriteString("host,time_s,nodes,submitted,accepted,refused,deliveries,pss_mean_mib,pss_max_mib,disk_max_mib,warnings," +
+		"user_percent,kernel_percent,disk_wait_percent,steal_percent,idle_percent\n")
 	for hostIndex, rows := range merged.timelines {
 		for _, start := range slices.Sorted(maps.Keys(rows)) {
 			row, sample := rows[start], rows[start].sample
@@ -56,13 +57,28 @@ func (merged *Merged) FormatTimeline() string {
 			for _, code := range slices.Sorted(maps.Keys(sample.WarningCounts)) {
 				warnings = append(warnings, fmt.Sprintf("%s=%d", code, sample.WarningCounts[code]))
 			}
-			fmt.Fprintf(&text, "%d,%.0f,%d,%d,%d,%d,%d,%.1f,%.1f,%.1f,%q\n", hostIndex, start.Seconds(), sample.NodeCount,
+			fmt.Fprintf(&text, "%d,%.0f,%d,%d,%d,%d,%d,%.1f,%.1f,%.1f,%q,%s\n", hostIndex, start.Seconds(), sample.NodeCount,
 				row.submittedCount, row.acceptedCount, row.refusedCount, row.deliveryCount,
 				toMiB(sample.TotalPSSBytes)/float64(max(sample.NodeCount, 1)), toMiB(sample.MaxPSSBytes), toMiB(sample.MaxDiskBytes),
-				strings.Join(warnings, " "))
+				strings.Join(warnings, " "), sample.CoreTime.formatPercentages())
 		}
 	}
 	return text.String()
+}
+
+// formatPercentages returns five fields of CSV, which are empty if no time was measured.
+func (total CoreTime) formatPercentages() string {
+	parts := []float64{total.UserSeconds, total.KernelSeconds, total.DiskWaitSeconds, total.StealSeconds, total.IdleSeconds}
+	sum, fields := 0.0, make([]string, len(parts))
+	for _, part := range parts {
+		sum += part
+	}
+	for index, part := range parts {
+		if sum > 0 {
+			fields[index] = fmt.Sprintf("%.1f", 100*part/sum)
+		}
+	}
+	return strings.Join(fields, ",")
 }
 
 func toMiB(byteCount uint64) float64 { return float64(byteCount) / (1 << 20) }

@@ -5,6 +5,8 @@ package runner
 import (
 	"errors"
 	"time"
+
+	"treecast/internal/lab/record"
 )
 
 const canSuspend = false
@@ -16,3 +18,5 @@ func ReadCPUTime(int) (time.Duration, error) { return 0, errors.ErrUnsupported }
 
 // ReadPSSBytes needs /proc.
 func ReadPSSBytes(int) (uint64, error) { return 0, errors.ErrUnsupported }
+
+func readCoreTime() record.CoreTime { return record.CoreTime{} }

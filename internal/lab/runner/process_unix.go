@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"treecast/internal/lab/record"
 )
 
 const canSuspend = true
@@ -36,4 +38,18 @@ func ReadPSSBytes(pid int) (uint64, error) {
 	}
 	rollup, err := process.ProcSMapsRollup()
 	return rollup.Pss, err
+}
+
+// readCoreTime returns the totals since the host's start, or zero without /proc.
+func readCoreTime() record.CoreTime {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return record.CoreTime{}
+	}
+	stat, _ := files.Stat() // zero after an error
+	total := stat.CPUTotal
+	return record.CoreTime{
+		UserSeconds: total.User + total.Nice, KernelSeconds: total.System + total.IRQ + total.SoftIRQ,
+		DiskWaitSeconds: total.Iowait, StealSeconds: total.Steal, IdleSeconds: total.Idle,
+	}
 }

@@ -13,10 +13,13 @@ import (
 	"treecast/internal/lab/scenario"
 )
 
-// sampleHost records the memory, disk use and status of the nodes throughout the run.
+// sampleHost records the use of the host's cores, and the memory, disk use and status of its nodes, throughout the run.
 func (run *runner) sampleHost(ctx context.Context) {
+	earlierCoreTime := readCoreTime()
 	for run.sleepUntil(ctx, run.findNextMultiple(record.SampleInterval)) {
 		at, sample := run.now(), &record.Sample{WarningCounts: map[string]int{}, Counters: map[string]uint64{}}
+		coreTime := readCoreTime()
+		sample.CoreTime, earlierCoreTime = coreTime.Subtract(earlierCoreTime), coreTime
 		var statusMutex sync.Mutex
 		var group sync.WaitGroup
 		for position, target := range run.peers {
