@@ -59,12 +59,12 @@ type Assembler struct {
 	certificate *Certificate
 	base        *Roster
 	next        Index
-	relays      []byte
+	relays      relayTable
 }
 
 // NewAssembler returns an Assembler that takes omitted entries from base.
 func NewAssembler(certificate *Certificate, base *Roster) *Assembler {
-	return &Assembler{certificate: certificate, base: base}
+	return &Assembler{certificate: certificate, base: base, relays: relayTable{firstOutboundRank: certificate.firstOutboundRank}}
 }
 
 // IsComplete reports whether the whole encoding has been written.
@@ -97,8 +97,7 @@ func (assembler *Assembler) WriteChunk(output io.Writer, chunk Chunk) error {
 			return fmt.Errorf("roster chunk omits member %d, which is not in the base roster", index)
 		}
 		if getRole(entry) == 0 {
-			binary.BigEndian.PutUint32(entry[rankOffset:], uint32(len(assembler.relays)/indexSize))
-			assembler.relays = binary.BigEndian.AppendUint32(assembler.relays, uint32(index))
+			binary.BigEndian.PutUint32(entry[rankOffset:], assembler.relays.addRelay(index, entry))
 		}
 		if _, err := output.Write(entry); err != nil {
 			return err
@@ -110,6 +109,6 @@ func (assembler *Assembler) WriteChunk(output io.Writer, chunk Chunk) error {
 	if assembler.next = chunk.End; !assembler.IsComplete() {
 		return nil
 	}
-	_, err := output.Write(slices.Concat(assembler.relays, signature))
+	_, err := output.Write(slices.Concat(assembler.relays.encode(), signature))
 	return err
 }

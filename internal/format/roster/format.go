@@ -26,6 +26,7 @@ const (
 
 // Limits on a roster's size.
 const (
+	// MinRelayCount counts only public relays.
 	MinRelayCount  = 4
 	MaxMemberCount = 1 << 20
 	// MaxCertificateSize exceeds the size of every certificate.
@@ -86,7 +87,8 @@ func (signer Signer) Sign(header Header, members []Member) (*Roster, error) {
 
 // Encode returns a signed roster and its certificate, which this build may be unable to use.
 func (signer Signer) Encode(header Header, members []Member) (encoded, certificate []byte, err error) {
-	var entries, relays []byte
+	header.firstOutboundRank = findFirstOutboundRank(members)
+	entries, table := []byte(nil), relayTable{firstOutboundRank: header.firstOutboundRank}
 	directory := Index(noDirectory)
 	indexByIdentity := make(map[keys.IdentityPublic]int, len(members))
 	for index, member := range members {
@@ -100,15 +102,16 @@ func (signer Signer) Encode(header Header, members []Member) (encoded, certifica
 			}
 			directory = Index(index)
 		}
+		entries = appendMember(entries, member)
 		rank := uint32(noRank)
 		if member.IsRevoked {
 			rank = revokedRank
 		} else if member.IsRelay {
-			rank = uint32(len(relays) / 4)
-			relays = binary.BigEndian.AppendUint32(relays, uint32(index))
+			rank = table.addRelay(Index(index), entries[index*memberSize:])
 		}
-		entries = appendMember(entries, member, rank)
+		entries = binary.BigEndian.AppendUint32(entries, rank)
 	}
+	relays := table.encode()
 	if header.treeRates, err = encodeTreeRates(members); err != nil {
 		return nil, nil, err
 	}
@@ -226,45 +229,47 @@ func parsePreamble(encoded []byte, operator keys.OperatorPublic) (start preamble
 	return start, err
 }
 
-// validateRelays checks that the relay table and the ranks in the member
-// entries are inverses, that every relay has an address, that no address lacks its
-// port, and that the directory is a relay.
+// validateRelays checks that the relay table, the ranks in the member entries and the classes
+// agree, that no address lacks its port or its IP address, and that the directory is a public relay.
 func (roster *Roster) validateRelays() error {
-	relayCount := 0
+	table := relayTable{firstOutboundRank: roster.firstOutboundRank}
 	for index := range Index(roster.MemberCount()) {
-		if entry := roster.getEntry(index); binary.BigEndian.Uint16(entry[portOffset:]) == 0 && [16]byte(entry[addressOffset:]) != [16]byte{} {
+		entry := roster.getEntry(index)
+		if !hasPort(entry) && [16]byte(entry[addressOffset:]) != [16]byte{} {
 			return fmt.Errorf("roster member %d has an IP address but no port", index)
 		}
 		rank, isRelay := roster.RelayRank(index)
 		if !isRelay {
 			continue
 		}
-		if rank != relayCount || rank >= roster.RelayCount() || roster.Relay(rank) != index {
+		if uint32(rank) != table.addRelay(index, entry) {
 			return fmt.Errorf("roster member %d has relay rank %d, which does not match the relay table", index, rank)
 		}
-		if address := roster.Member(index).Address; !address.IsValid() || address.Addr().IsUnspecified() {
-			return fmt.Errorf("roster member %d is a relay but has no IP address and port", index)
+		if roster.Member(index).Address.Addr().IsUnspecified() {
+			return fmt.Errorf("roster member %d is a relay with a port but no IP address", index)
 		}
-		relayCount++
 	}
-	if _, isRelay := roster.RelayRank(roster.directory); !isRelay && roster.directory != noDirectory {
-		return fmt.Errorf("roster member %d is the directory but not a relay", roster.directory)
-	}
-	if relayCount != roster.RelayCount() {
-		return fmt.Errorf("roster has %d relay entries; its relay table has %d", relayCount, roster.RelayCount())
+	publicCount, outboundCount := len(table.public)/indexSize, len(table.outbound)/indexSize
+	switch {
+	case publicCount < MinRelayCount:
+		return fmt.Errorf("roster has %d public relays; expected at least %d", publicCount, MinRelayCount)
+	case !bytes.Equal(table.encode(), roster.relays) || publicCount != roster.PublicRelayCount() || (outboundCount == 0) != (roster.firstOutboundRank == 0):
+		return fmt.Errorf("roster has %d public and %d outbound relay entries, which do not match its relay table of %d", publicCount, outboundCount, roster.RelayCount())
+	case roster.directory != noDirectory && !roster.IsPublicRelay(roster.directory):
+		return fmt.Errorf("roster member %d is the directory but not a public relay", roster.directory)
 	}
 	return nil
 }
 
-func appendMember(encoded []byte, member Member, rank uint32) []byte {
+// appendMember appends the entry of member up to its rank.
+func appendMember(encoded []byte, member Member) []byte {
 	address := member.Address.Addr().As16()
 	encoded = append(encoded, member.Keys.Identity[:]...)
 	encoded = append(encoded, member.Keys.Transport[:]...)
 	encoded = append(encoded, member.Keys.Onion[:]...)
 	encoded = append(encoded, address[:]...)
 	encoded = binary.BigEndian.AppendUint16(encoded, member.Address.Port())
-	encoded = binary.BigEndian.AppendUint32(encoded, uint32(member.Domain))
-	return binary.BigEndian.AppendUint32(encoded, rank)
+	return binary.BigEndian.AppendUint32(encoded, uint32(member.Domain))
 }
 
 func decodeMember(entry []byte) Member {

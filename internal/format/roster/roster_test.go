@@ -36,7 +36,7 @@ func TestSignedRosterParsesToItsMembers(t *testing.T) {
 		for index := roster.MinRelayCount; index < len(members); index++ {
 			member := &members[index]
 			member.Address, member.Domain = rapid.SampledFrom(addresses).Draw(t, "address"), roster.Domain(rapid.Uint32().Draw(t, "domain"))
-			member.IsRelay = member.Address.IsValid() && rapid.Bool().Draw(t, "isRelay")
+			member.IsRelay = rapid.Bool().Draw(t, "isRelay")
 		}
 		members[0].IsDirectory = rapid.Bool().Draw(t, "hasDirectory")
 		members = rapid.Permutation(members).Draw(t, "order")
@@ -44,7 +44,7 @@ func TestSignedRosterParsesToItsMembers(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if !reflect.DeepEqual(signed.Header, header) || !slices.Equal(listMembers(signed), members) {
+		if !reflect.DeepEqual(signed.Header, header.WithClassesOf(signed)) || !slices.Equal(listMembers(signed), members) {
 			t.Fatalf("parsed %+v with %+v", signed.Header, listMembers(signed))
 		}
 		for index, member := range members {
@@ -52,6 +52,9 @@ func TestSignedRosterParsesToItsMembers(t *testing.T) {
 			rank, isRelay := signed.RelayRank(roster.Index(index))
 			if !isFound || int(found) != index || isRelay != member.IsRelay || isRelay && signed.Relay(rank) != found {
 				t.Fatalf("member %d is found at %d, with relay flag %t and rank %d", index, found, isRelay, rank)
+			}
+			if signed.IsPublicRelay(found) != member.IsPublicRelay() || signed.IsOutboundRelay(found) != member.IsOutboundRelay() {
+				t.Fatalf("member %d with address %v has rank %d among %d public relays", index, member.Address, rank, signed.PublicRelayCount())
 			}
 		}
 	})
@@ -97,7 +100,7 @@ func TestSignNamesTheInvalidSetting(t *testing.T) {
 	for expected, edit := range map[string]func(*roster.Parameters, []roster.Member){
 		"same identity key":  func(_ *roster.Parameters, m []roster.Member) { m[1].Keys = m[0].Keys },
 		"at least 4 relays":  func(_ *roster.Parameters, m []roster.Member) { m[1].IsRelay = false },
-		"no IP address":      func(_ *roster.Parameters, m []roster.Member) { m[1].Address = netip.AddrPort{} },
+		"3 public relays":    func(_ *roster.Parameters, m []roster.Member) { m[1].Address = netip.AddrPort{} },
 		"both the directory": func(_ *roster.Parameters, m []roster.Member) { m[0].IsDirectory, m[1].IsDirectory = true, true },
 		"0 layers":           func(p *roster.Parameters, _ []roster.Member) { p.Fanout = nil },
 		"holds headers":      func(p *roster.Parameters, _ []roster.Member) { p.Fanout = shape.Fanout{1, 30, 30} },

@@ -25,5 +25,6 @@ func (serials SerialRange) Contains(serial uint64) bool {
 func (header *Header) listFields() []parameterField {
 	return append(header.Parameters.listParameterFields(), bindParameter(unknownSerialsTag, &header.UnknownSerials, SerialRange{}),
 		bindParameter(previousSerialTag, &header.PreviousSerial, 0), bindParameter(tokenGrantsTag, &header.TokenKey.Grants, TokenGrants{}),
-		header.Revocations.bindField(), header.Revocations.bindBranchField(), header.treeRates.bindField())
+		header.Revocations.bindField(), header.Revocations.bindBranchField(), header.treeRates.bindField(),
+		bindParameter(firstOutboundRankTag, &header.firstOutboundRank, 0))
 }

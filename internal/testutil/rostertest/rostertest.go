@@ -49,6 +49,13 @@ func NewNetwork(t testing.TB, memberCount int, edit func(*roster.Parameters, []r
 	return network
 }
 
+// MakeOutbound turns members into outbound relays.
+func MakeOutbound(members []roster.Member) {
+	for index := range members {
+		members[index].Address = netip.AddrPort{}
+	}
+}
+
 // NewRosterWithTokens returns a roster whose first member is the directory.
 func NewRosterWithTokens(t testing.TB, memberCount int, key roster.TokenKey, edit func(*roster.Parameters)) *roster.Roster {
 	t.Helper()
