@@ -33,7 +33,7 @@ type Queue struct {
 
 // Add queues the offer of an authenticated member. A repeat keeps its position.
 func (queue *Queue) Add(newest *roster.Roster, member roster.Index, offer Offer) error {
-	if _, isRelay := newest.RelayRank(member); !isRelay {
+	if !newest.CanRelay(member) {
 		return ErrOutdatedOffer
 	}
 	switch newest.Member(member).Keys.Onion {

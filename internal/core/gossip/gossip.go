@@ -57,6 +57,8 @@ type Environment struct {
 // Gossip is the gossip side of a node.
 type Gossip struct {
 	Config
+	// addressList may be nil or outdated. GetAddressList reads it.
+	addressList *roster.AddressList
 	// Rosters is shared with the node, which adds and activates them.
 	Rosters     *roster.History
 	environment Environment
@@ -166,6 +168,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 	if frame.DirectoryMessage != nil && gossip.isDirectoryPeer(neighbor.peer) {
 		gossip.HandleDirectoryMessage(now, neighbor.peer, frame.DirectoryMessage)
 	}
+	gossip.exchangeAddressLists(neighbor, frame)
 }
 
 func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.Frame) error {

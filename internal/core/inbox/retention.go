@@ -50,10 +50,8 @@ func (marks *retentionMarks) merge() {
 	*marks = merged
 }
 
-func (inbox *Inbox) isRelay() bool {
-	_, isRelay := inbox.Roster.RelayRank(inbox.Self)
-	return isRelay
-}
+// isRelay includes a standby, so that a demotion costs no tip a holder.
+func (inbox *Inbox) isRelay() bool { return inbox.Roster.CanRelay(inbox.Self) }
 
 // applyRetention lets the log drop what the chain no longer needs. Ages count in chain time, so
 // no wrong clock of this host or of a minority removes anything. The pool needs the entries from pooledFrom on.

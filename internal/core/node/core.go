@@ -9,6 +9,7 @@ import (
 	"treecast/internal/core/gossip"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
+	"treecast/internal/core/presence"
 	"treecast/internal/core/relay"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/chain"
@@ -77,6 +78,8 @@ type Core interface {
 	// HandleRosterChunkStored reports the result of Actions.RosterChunk. If the chunk
 	// completed a roster, the driver first passes that to HandleRoster.
 	HandleRosterChunkStored(now clock.Local, isValid bool)
+	// HandleAddressList adds a verified list of this network, and ignores an outdated one. Gossip spreads it.
+	HandleAddressList(list *roster.AddressList)
 	// HandleKeyRefusal reports that the operator's service refuses this node's key, and that the
 	// relays use the roster with serialInForce. The node counts as revoked until it has that roster or a later one,
 	// or until a call with 0.
@@ -106,7 +109,7 @@ type Core interface {
 
 // Actions is work for the driver. No action may block the core.
 type Actions struct {
-	// Roster, if not nil, has come into force. The transport follows it before the
+	// Roster, if not nil, has come into force or has new addresses. The transport follows it before the
 	// other actions are carried out.
 	Roster *roster.Roster
 	// RosterChunk, if not nil, is to be assembled and stored. At most one is
@@ -149,6 +152,10 @@ type Status struct {
 
 	Self    roster.Index
 	IsRelay bool
+	// IsStandby is that of roster.Member.
+	IsStandby bool
+	// Survey is the latest of a node with Config.SurveyInterval, or nil.
+	Survey *presence.Result
 	// MemberCount excludes revoked members. It and RosterSerial describe the roster in force.
 	MemberCount  int
 	RosterSerial uint64

@@ -30,7 +30,7 @@ func CheckDownloadBudget(members *roster.Roster, mbitPerSecond float64) error {
 func (node *Node) addDownloadStatus(status *Status) {
 	budget, configuredRate := &node.inbox.Budget, node.inbox.DownloadRate
 	status.Download = DownloadStatus{budget.Rate / bytesPerMbit, budget.FixedRate / bytesPerMbit}
-	if configuredRate > 0 && status.IsRelay {
+	if configuredRate > 0 && node.roster.CanRelay(node.self) {
 		status.Warnings = append(status.Warnings, Warning{
 			"download_budget_exceeded", "this desk is a relay, which must store every tip, so download_mbit_s does not apply; join again with --relay no",
 		})

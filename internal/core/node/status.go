@@ -86,6 +86,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		status.Warnings = append(status.Warnings, node.listChainWarnings(&status)...)
 	}
 	node.addDownloadStatus(&status)
+	node.addPresenceStatus(&status)
 	status.Directory = node.directory.GetStatus()
 	status.Warnings = append(status.Warnings, listDirectoryWarnings(status.Directory)...)
 	warn(status.AdmissionProbability < 1, "network_overloaded",
@@ -99,7 +100,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
 	warn(node.roster.GetChannelBudget().HasTooFewRelays, "too_few_relays",
-		fmt.Sprintf("only %d of %d members relay, which is too few to hide a sender; more desks must open their port", node.roster.RelayCount(), status.MemberCount))
+		describeTooFewRelays(node.roster))
 	return status
 }
 

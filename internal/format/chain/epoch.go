@@ -111,21 +111,23 @@ type Epoch struct {
 
 	hash    Hash
 	encoded []byte
+	// deputy is nil if the operator key has signed the epoch.
+	deputy *roster.Delegation
 }
 
 // SignEpoch returns the epoch after previous. For the first, previous is nil and base lists nothing.
 // Its ID is the lowest from minID on that exceeds that of previous.
-func SignEpoch(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
+func SignEpoch(operator EpochSigner, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
 	return signEpoch(operator, minID, previous, base, source, directories, false)
 }
 
 // SignHandover is SignEpoch for an epoch that states that previous has declared nothing replicated after base. The caller
 // must give it to the only directory of previous before any other node, and must discard it unless that one adopts it.
-func SignHandover(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
+func SignHandover(operator EpochSigner, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory) (*Epoch, error) {
 	return signEpoch(operator, minID, previous, base, source, directories, true)
 }
 
-func signEpoch(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory, isHandover bool) (*Epoch, error) {
+func signEpoch(operator EpochSigner, minID EpochID, previous *Epoch, base Header, source IndexSource, directories []Directory, isHandover bool) (*Epoch, error) {
 	previous = cmp.Or(previous, &Epoch{})
 	if base.Floor < previous.Base.Floor {
 		return nil, fmt.Errorf("the base has floor %d, but epoch %d has retired the keys of the positions before %d", base.Floor, previous.Number(), previous.Base.Floor)
@@ -155,7 +157,7 @@ func signEpoch(operator keys.OperatorPrivate, minID EpochID, previous *Epoch, ba
 // ParseEpoch is the inverse of Epoch.Bytes. It verifies the operator's signature, and copies encoded.
 func ParseEpoch(encoded []byte, operator keys.OperatorPublic) (*Epoch, error) {
 	epoch, err := ParseTrustedEpoch(encoded)
-	if err == nil && !operator.Verify(epoch.hash, encoded[len(encoded)-ed25519.SignatureSize:]) {
+	if err == nil && !epoch.isSignedFor(operator) {
 		return nil, errors.New("the epoch is not signed by this network's operator key")
 	}
 	return epoch, err
@@ -175,6 +177,11 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 		term.Directories = codec.ReadList[Directory](reader)
 		epoch.Terms = append(epoch.Terms, term)
 	}
+	signedSize := len(encoded) - len(reader.Remaining)
+	if len(reader.Remaining) > ed25519.SignatureSize {
+		epoch.deputy = &roster.Delegation{}
+		reader.ReadValues(epoch.deputy)
+	}
 	reader.ReadValues(new([ed25519.SignatureSize]byte))
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("malformed epoch: %w", err)
@@ -182,7 +189,7 @@ func ParseTrustedEpoch(encoded []byte) (*Epoch, error) {
 	if err := epoch.validate(); err != nil {
 		return nil, err
 	}
-	epoch.hash, epoch.encoded = sha256.Sum256(encoded[:len(encoded)-ed25519.SignatureSize]), bytes.Clone(encoded)
+	epoch.hash, epoch.encoded = sha256.Sum256(encoded[:signedSize]), bytes.Clone(encoded)
 	return epoch, nil
 }
 

@@ -47,7 +47,7 @@ func isSameMember(a, b []byte) bool {
 
 // getRole returns the rank field of entry, with 0 for every relay.
 func getRole(entry []byte) uint32 {
-	if rank := getRank(entry); rank >= revokedRank {
+	if rank := getRank(entry); rank >= standbyRank {
 		return rank
 	}
 	return 0

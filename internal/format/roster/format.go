@@ -45,6 +45,7 @@ const (
 
 	noRank      = math.MaxUint32 // the relay rank of a member that is not a relay
 	revokedRank = noRank - 1     // the relay rank of a revoked member
+	standbyRank = noRank - 2     // the relay rank of a standby, and the lowest that names no relay
 	noDirectory = math.MaxUint32
 )
 
@@ -106,6 +107,8 @@ func (signer Signer) Encode(header Header, members []Member) (encoded, certifica
 		rank := uint32(noRank)
 		if member.IsRevoked {
 			rank = revokedRank
+		} else if member.IsStandby {
+			rank = standbyRank
 		} else if member.IsRelay {
 			rank = table.addRelay(Index(index), entries[index*memberSize:])
 		}
@@ -176,6 +179,9 @@ func Parse(encoded []byte, operator keys.OperatorPublic) (*Roster, error) {
 	for index := range Index(roster.MemberCount()) {
 		if roster.IsActive(index) {
 			roster.activeCount++
+		}
+		if roster.readRank(index) == standbyRank {
+			roster.standbyCount++
 		}
 	}
 	if err := roster.decodeTreeRates(); err != nil {
@@ -280,7 +286,8 @@ func decodeMember(entry []byte) Member {
 			Onion:     keys.OnionPublic(entry[2*keys.Size:]),
 		},
 		Domain:    Domain(binary.BigEndian.Uint32(entry[domainOffset:])),
-		IsRelay:   getRank(entry) < revokedRank,
+		IsRelay:   getRank(entry) < standbyRank,
+		IsStandby: getRank(entry) == standbyRank,
 		IsRevoked: getRank(entry) == revokedRank,
 	}
 	if port := binary.BigEndian.Uint16(entry[portOffset:]); port != 0 {

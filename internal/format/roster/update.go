@@ -98,7 +98,7 @@ func (roster *Roster) checkMemberUpdate(next *Roster, self Index) error {
 		reason = "revokes its membership"
 	case !to.Keys.IsSameMember(from.Keys):
 		reason = "lists other keys; the node changes to a pending key by itself, and otherwise needs a restart with the new key file"
-	case to.IsPublicRelay() && (!from.IsPublicRelay() || to.Address.Port() != from.Address.Port()):
+	case to.IsListening() && (!from.IsListening() || to.Address.Port() != from.Address.Port()):
 		reason = fmt.Sprintf("makes it a relay at %s; restart it to bind that port", to.Address)
 	default:
 		return nil

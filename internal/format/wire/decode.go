@@ -95,6 +95,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	if parts&hasLoss != 0 {
 		frame.Loss = reader.parseSignedHeader(reader.readBytes(binary.Size(chain.SignedHeader{})))
 	}
+	frame.Addresses = reader.readOptionalBytes(parts&hasAddresses, "address list size", roster.MaxAddressListSize)
 	return frame
 }
 

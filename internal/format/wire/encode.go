@@ -30,6 +30,7 @@ const (
 	hasPushes
 	hasLoss
 	isHistory
+	hasAddresses
 	allParts = 1<<iota - 1
 )
 
@@ -66,6 +67,7 @@ func (frame *Frame) listParts() (parts uint64) {
 		frame.HeadRequest != nil, frame.Heads != nil, frame.ListRequest != nil, frame.Lists != nil, len(frame.Epoch) > 0,
 		len(frame.DirectoryMessage) > 0, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil,
 		frame.RosterChunk != nil, len(frame.UnknownFields) > 0 || frame.Rival != nil, len(frame.Pushes) > 0, frame.Loss != nil, frame.IsHistory,
+		len(frame.Addresses) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -107,6 +109,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	if frame.Loss != nil {
 		writer.writeBytes(codec.Append(nil, frame.Loss))
 	}
+	writer.writeOptionalBytes(frame.Addresses)
 }
 
 func (writer *frameWriter) writeMessageParts(frame *Frame) {

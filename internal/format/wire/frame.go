@@ -74,6 +74,8 @@ type Frame struct {
 	RosterOffer   *RosterOffer
 	RosterRequest *RosterRequest
 	RosterChunk   *RosterChunk
+	// Addresses is the encoding of a roster.AddressList, not yet verified.
+	Addresses []byte
 	// UnknownFields are the optional extension fields of a later release, which this build skips.
 	UnknownFields []extension.Field
 }

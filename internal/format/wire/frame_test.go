@@ -36,6 +36,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		Offers:      []wire.Offer{{Short: math.MaxUint64, Hour: math.MaxUint32, HasToken: true}, {}},
 		Requests:    []wire.Request{{Fingerprint: message.Fingerprint{Hour: math.MaxUint32, High: 1, Low: 2}, IsHistory: true}},
 		IsHistory:   true,
+		Addresses:   []byte("addresses"),
 		Bodies:      []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
 		Pushes:      []wire.Push{{Body: channel.Sign(1, strings.Repeat("y", payloadSize)).WithToken(message.Token{}), ForwardCount: roster.MaxMemberCount}},
 		HeadRequest: new(chain.Height(chain.MaxPosition)), Heads: reply, ListRequest: &span, Lists: reply,

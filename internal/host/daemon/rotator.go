@@ -92,7 +92,7 @@ func (rotator *keyRotator) advance(ctx context.Context, members *roster.Roster, 
 	}
 	entry, lifetime := members.Member(rotator.self), rotation.GetLifetime(members.Parameters)
 	keyring := rotator.secrets.Keyring.Follow(now, members.Serial, entry.Keys.Onion)
-	isCurrentRelay := entry.IsRelay && keyring.Listed == entry.Keys.Onion
+	isCurrentRelay := entry.CanRelay() && keyring.Listed == entry.Keys.Onion
 	isDue := isCurrentRelay && keyring.IsDue(now, lifetime)
 	if isDue && keyring.Next == (keys.OnionPrivate{}) {
 		_, _ = rand.Read(keyring.Next[:]) // crypto/rand.Read never fails.

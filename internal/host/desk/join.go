@@ -290,13 +290,13 @@ func (options *JoinOptions) explainRelayError(err error) error {
 func (options *JoinOptions) keepRole(settings config.Node) {
 	listed, _ := findListedMember(settings, mapStoredRosters(settings))
 	listedMode := RelayNo
-	if listed.IsRelay {
+	if listed.CanRelay() {
 		listedMode = RelayYes
 	}
 	options.Relay = cmp.Or(options.Relay, RelayMode(settings.JoinRelay), listedMode)
 	options.listedPort = listed.Address.Port()
 	options.Port = cmp.Or(options.Port, settings.JoinPort, options.listedPort)
-	if ip := listed.Address.Addr(); listed.IsRelay && !options.Address.IsValid() && transport.IsLocalIP(ip) {
+	if ip := listed.Address.Addr(); listed.CanRelay() && !options.Address.IsValid() && transport.IsLocalIP(ip) {
 		options.Address = ip
 	}
 }

@@ -191,7 +191,7 @@ func (diagnoser *Diagnoser) checkRelays(ctx context.Context, members *roster.Ros
 		outboundLinkCount:  after.OutboundLinkCount,
 		newerNeighborCount: diagnoser.Network.TakeNewerNeighborCount(),
 	}
-	if self := members.Member(diagnoser.Self); self.IsRelay {
+	if self := members.Member(diagnoser.Self); self.IsListening() {
 		observed.relayAddress, observed.isRelayIPLocal = self.Address, transport.IsLocalIP(self.Address.Addr())
 	}
 	return observed.findCause()

@@ -38,11 +38,11 @@ func chooseListenAddress(self roster.Member, address netip.AddrPort) netip.AddrP
 	if !address.IsValid() {
 		address = self.Address
 		// Where the socket cannot select a source for each datagram, only binding does.
-		if ip := address.Addr(); !ip.IsLoopback() && (canSelectSource || !self.IsRelay || !IsLocalIP(ip)) {
+		if ip := address.Addr(); !ip.IsLoopback() && (canSelectSource || !self.IsListening() || !IsLocalIP(ip)) {
 			address = netip.AddrPortFrom(netip.Addr{}, address.Port())
 		}
 	}
-	if !self.IsRelay {
+	if !self.IsListening() {
 		return netip.AddrPortFrom(address.Addr(), 0)
 	}
 	return address

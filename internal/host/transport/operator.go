@@ -47,8 +47,8 @@ func CallRelay(ctx context.Context, members *roster.Roster, relay roster.Index, 
 
 // CallRelayAt is CallRelay, but dials address in place of the relay's listed one unless it is the zero value.
 func CallRelayAt(ctx context.Context, members *roster.Roster, relay roster.Index, address netip.AddrPort, exchange func(*tls.Conn) error) error {
-	if _, isRelay := members.RelayRank(relay); !isRelay {
-		return fmt.Errorf("roster %d does not list it as a relay", members.Serial)
+	if !members.GetListenAddress(relay).IsValid() {
+		return fmt.Errorf("roster %d does not list it as a public relay", members.Serial)
 	}
 	var seed [keys.Size]byte
 	_, _ = rand.Read(seed[:]) // crypto/rand.Read never fails.

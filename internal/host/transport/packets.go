@@ -96,7 +96,7 @@ func (socket *packetSocket) setRoster(members *roster.Roster) {
 	socket.members = members
 	socket.sealer.SetRoster(members)
 	socket.sourceIP = netip.Addr{}
-	if self := members.Member(socket.self); self.IsRelay && socket.isWildcard && IsLocalIP(self.Address.Addr()) {
+	if self := members.Member(socket.self); self.IsListening() && socket.isWildcard && IsLocalIP(self.Address.Addr()) {
 		socket.sourceIP = self.Address.Addr()
 	}
 }
@@ -139,8 +139,8 @@ func (socket *packetSocket) writeDatagrams(datagrams []byte, datagramSize int, r
 
 // findRoute returns the zero value if member has no known address.
 func (socket *packetSocket) findRoute(member roster.Index) datagram.Route {
-	if _, isRelay := socket.members.RelayRank(member); isRelay {
-		return datagram.Route{Local: socket.sourceIP, Remote: socket.members.Member(member).Address}
+	if address := socket.members.GetListenAddress(member); address.IsValid() {
+		return datagram.Route{Local: socket.sourceIP, Remote: address}
 	}
 	if entry := socket.returnAddresses[member%returnAddressCount]; entry.member == member {
 		return entry.route
@@ -200,7 +200,7 @@ func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, rece
 		socket.counters.add(PacketsDroppedMalformed, 1)
 		return
 	}
-	if _, isRelay := socket.members.RelayRank(from); !isRelay {
+	if !socket.members.GetListenAddress(from).IsValid() {
 		socket.returnAddresses[from%returnAddressCount] = returnAddress{member: from, route: route}
 	}
 	socket.recordSizeReply(from, packet.ProbeReply)

@@ -96,7 +96,7 @@ func Listen(ctx context.Context, config Config) (*Transport, error) {
 		_ = connection.Close()
 		return nil, fmt.Errorf("set up the peer socket: %w", err)
 	}
-	if self.IsRelay {
+	if self.IsListening() {
 		if transport.listener, err = listenTCPAs(ctx, address, self.Address); err != nil {
 			transport.packets.close()
 			return nil, fmt.Errorf("bind the peer address: %w", err)
