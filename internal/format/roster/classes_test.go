@@ -69,8 +69,9 @@ func TestSegmentShares(t *testing.T) {
 		public, outbound float64
 	}{
 		{roster.RelayMix{Public: 100}, roster.RelayMix{Public: 20}, 0.2, 0.2},
-		{roster.RelayMix{Public: 80, Outbound: 20}, roster.RelayMix{Outbound: 20}, 0, 0.25},
-		{roster.RelayMix{Public: 60, Outbound: 40}, roster.RelayMix{Public: 18}, 0.3, 0.1},
+		{roster.RelayMix{Public: 80, Outbound: 20}, roster.RelayMix{Outbound: 20}, 0, 1.0 / 3},
+		{roster.RelayMix{Public: 60, Outbound: 40}, roster.RelayMix{Public: 18}, 0.3, 0},
+		{roster.RelayMix{Public: 70, Outbound: 30}, roster.RelayMix{Public: 7, Outbound: 13}, 0.1, 0.35},
 		{roster.RelayMix{Public: 40, Outbound: 60}, roster.RelayMix{Public: 8, Outbound: 6}, 0.2, 0.1},
 	} {
 		public, outbound := test.mix.ComputeSegmentShare(false, test.subset), test.mix.ComputeSegmentShare(true, test.subset)
