@@ -163,6 +163,8 @@ type Sample struct {
 	MaxSenderCopies int `json:"max_sender_copies,omitzero"`
 	// Pool counts the colluders too.
 	Pool PoolCounts `json:"pool"`
+	// SlotExtensionSeconds is the longest that a node's status shows.
+	SlotExtensionSeconds float64 `json:"slot_extension_s,omitzero"`
 	// CoreTime covers the whole host since the previous sample. It is zero without /proc.
 	CoreTime CoreTime `json:"core_time,omitzero"`
 }

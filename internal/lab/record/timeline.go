@@ -49,7 +49,7 @@ func (merged *Merged) computeWarningShares() map[string]float64 {
 func (merged *Merged) FormatTimeline() string {
 	var text strings.Builder
 	text.WriteString("host,time_s,nodes,submitted,accepted,refused,deliveries,pss_mean_mib,pss_max_mib,disk_max_mib,warnings," +
-		"user_percent,kernel_percent,disk_wait_percent,steal_percent,idle_percent\n")
+		"slot_extension_s,user_percent,kernel_percent,disk_wait_percent,steal_percent,idle_percent\n")
 	for hostIndex, rows := range merged.timelines {
 		for _, start := range slices.Sorted(maps.Keys(rows)) {
 			row, sample := rows[start], rows[start].sample
@@ -57,10 +57,10 @@ func (merged *Merged) FormatTimeline() string {
 			for _, code := range slices.Sorted(maps.Keys(sample.WarningCounts)) {
 				warnings = append(warnings, fmt.Sprintf("%s=%d", code, sample.WarningCounts[code]))
 			}
-			fmt.Fprintf(&text, "%d,%.0f,%d,%d,%d,%d,%d,%.1f,%.1f,%.1f,%q,%s\n", hostIndex, start.Seconds(), sample.NodeCount,
+			fmt.Fprintf(&text, "%d,%.0f,%d,%d,%d,%d,%d,%.1f,%.1f,%.1f,%q,%.3f,%s\n", hostIndex, start.Seconds(), sample.NodeCount,
 				row.submittedCount, row.acceptedCount, row.refusedCount, row.deliveryCount,
 				toMiB(sample.TotalPSSBytes)/float64(max(sample.NodeCount, 1)), toMiB(sample.MaxPSSBytes), toMiB(sample.MaxDiskBytes),
-				strings.Join(warnings, " "), sample.CoreTime.formatPercentages())
+				strings.Join(warnings, " "), sample.SlotExtensionSeconds, sample.CoreTime.formatPercentages())
 		}
 	}
 	return text.String()

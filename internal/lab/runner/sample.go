@@ -62,6 +62,7 @@ func (run *runner) addStatus(sample *record.Sample, planned scenario.Peer, statu
 	if planned.IsAdversary {
 		return
 	}
+	sample.SlotExtensionSeconds = max(sample.SlotExtensionSeconds, status.SlotExtensionSeconds)
 	for _, warning := range status.Warnings {
 		sample.WarningCounts[warning.Code]++
 	}
