@@ -305,7 +305,7 @@ func (log *Log) Follow(ctx context.Context) {
 	defer indexer.Wait()
 	indexer.Go(func() { log.MaintainSearchIndex(ctx, listSearchedTexts) })
 	indexer.Go(func() {
-		for next, delay := inbox.Position(0), unreadableInterval; wait.Sleep(ctx, delay) == nil; {
+		for next, delay := inbox.Position(0), unreadableInterval; wait.SleepAligned(ctx, delay) == nil; {
 			startTime := time.Now()
 			next = log.retryUnreadable(ctx, next, archivePosition)
 			delay = max(unreadableInterval, 10*time.Since(startTime)) // A damaged disk is not kept busy.
@@ -322,7 +322,7 @@ func (log *Log) Follow(ctx context.Context) {
 		// A failed step is repeated. Readers get its error from their own calls. The timeout covers a failure in AddPin or RemovePin.
 		waitCtx, cancel := context.WithTimeout(ctx, pruneInterval)
 		isClosed := log.retainAmendments(ctx) == nil && log.WaitForEntries(waitCtx, endCursor) != nil && waitCtx.Err() == nil
-		if cancel(); isClosed || wait.Sleep(ctx, followInterval+time.Duration(len(log.getCopies().amendments))*intervalPerCopy) != nil {
+		if cancel(); isClosed || wait.SleepAligned(ctx, followInterval+time.Duration(len(log.getCopies().amendments))*intervalPerCopy) != nil {
 			return
 		}
 		if time.Since(pruneTime) > pruneInterval {

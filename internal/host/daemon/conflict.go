@@ -22,7 +22,7 @@ func (updater *rosterUpdater) restoreConflict() {
 // runConflictWrites stores each change of the core's conflicting roster until ctx ends.
 func (updater *rosterUpdater) runConflictWrites(ctx context.Context) {
 	core, isUnwrapped := updater.driver.core.(*node.Node)
-	for hasFailed := false; isUnwrapped && wait.Sleep(ctx, rosterPollInterval) == nil; {
+	for hasFailed := false; isUnwrapped && wait.SleepAligned(ctx, rosterPollInterval) == nil; {
 		var conflict *roster.Certificate
 		updater.driver.runEvent(func(clock.Local) { conflict = core.GetConflictingRoster() })
 		if conflict == updater.storedConflict {

@@ -80,7 +80,7 @@ func (driver *driver) getRosterAndTime() (members *roster.Roster, networkTime cl
 
 // run works until ctx ends. getState returns the roster in force and network time.
 func (rotator *keyRotator) run(ctx context.Context, getState func() (*roster.Roster, clock.Network)) {
-	for wait.Sleep(ctx, keyPollInterval) == nil {
+	for wait.SleepAligned(ctx, keyPollInterval) == nil {
 		members, now := getState()
 		rotator.advance(ctx, members, now)
 	}

@@ -16,6 +16,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/rosterfile"
+	"treecast/internal/host/wait"
 )
 
 const (
@@ -60,8 +61,8 @@ type rosterWrite struct {
 
 // run works until ctx ends.
 func (updater *rosterUpdater) run(ctx context.Context) {
-	ticker := time.NewTicker(rosterPollInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(wait.AlignDelay(rosterPollInterval))
+	defer timer.Stop()
 	updater.writes = make(chan rosterWrite, maxUnwrittenRosterCount)
 	var writer sync.WaitGroup
 	writer.Go(updater.runWrites)
@@ -72,9 +73,10 @@ func (updater *rosterUpdater) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 			updater.passStoredUpdates()
 			updater.pollFile()
+			timer.Reset(wait.AlignDelay(rosterPollInterval))
 		case <-updater.fileChanges:
 			updater.pollFile()
 		case chunk := <-updater.driver.rosterChunks:

@@ -51,7 +51,7 @@ func (file *uptimeFile) getHistory() uptimeHistory { return *file.history.Load()
 // run samples getStatus until ctx ends. It ignores Status.IsReady, which depends on the outbox.
 func (file *uptimeFile) run(ctx context.Context, getStatus func() node.Status) {
 	var writtenUntil clock.Network
-	for isFailing := false; wait.Sleep(ctx, uptimeSampleInterval) == nil; {
+	for isFailing := false; wait.SleepAligned(ctx, uptimeSampleInterval) == nil; {
 		status := getStatus()
 		if !status.HasMajority || status.MayBeCutOff() {
 			continue

@@ -45,14 +45,14 @@ func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus fu
 	// In a small network, the first call precedes the node's readiness.
 	fetchAt := time.Now().Add(rand.N(1+time.Duration(getStatus().MemberCount)*fetchDelayPerMember) - pollInterval)
 	isAccepted, hasReportedRefusal := false, false
-	for delay := minFetchDelay; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+	for delay := minFetchDelay; ctx.Err() == nil; _ = wait.Sleep(ctx, getFetchPollDelay(fetchAt)) {
 		switch status := getStatus(); {
 		case isAccepted && !status.MayBeCutOff() && !hasWarning(status, "roster_stale"):
 			fetchAt, delay = time.Time{}, minFetchDelay
 		case fetchAt.IsZero():
 			fetchAt = time.Now().Add(delay + rand.N(max(delay, time.Duration(status.MemberCount)*fetchDelayPerMember)))
 			delay = min(2*delay, maxFetchDelay)
-		case time.Now().After(fetchAt):
+		case !time.Now().Before(fetchAt):
 			fetchAt = time.Time{}
 			err := fetchRosterAsMember(ctx, settings, status.KnownRosterSerial)
 			if refusal, isRefused := errors.AsType[*enrollment.Refusal](err); isRefused {
@@ -151,11 +151,19 @@ func discardRefusedRosterFile(settings config.Node, logger *slog.Logger) error {
 	return nil
 }
 
+// getFetchPollDelay aligns no poll while a call is planned, or all desks would call at whole seconds.
+func getFetchPollDelay(fetchAt time.Time) time.Duration {
+	if fetchAt.IsZero() {
+		return wait.AlignDelay(pollInterval)
+	}
+	return min(time.Until(fetchAt), pollInterval)
+}
+
 // keepRosterFileCurrent copies each roster that comes into force to roster_file. Relays that lose
 // data_dir would otherwise return to the roster of their join, and could form a network of their own.
 func keepRosterFileCurrent(ctx context.Context, settings config.Node, getStatus func() node.Status, logger *slog.Logger) {
 	var copiedSerial, loggedSerial uint64
-	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
+	for delay := time.Duration(0); wait.SleepAligned(ctx, delay) == nil; {
 		serial := getStatus().RosterSerial
 		if delay = pollInterval; serial == copiedSerial {
 			continue

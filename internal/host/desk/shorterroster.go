@@ -40,7 +40,7 @@ func (shorter *shorterRosterError) storeRoster(settings config.Node) error {
 // waitForShorterRosterFile serves a node without a join service, such as the directory node after
 // "recover --roster". It returns nil if ctx ends first.
 func waitForShorterRosterFile(ctx context.Context, settings config.Node, getStatus func() node.Status) *shorterRosterError {
-	for wait.Sleep(ctx, pollInterval) == nil {
+	for wait.SleepAligned(ctx, pollInterval) == nil {
 		status := getStatus()
 		pending, pendingErr := config.ReadMemberKey(GetPendingKeyFile(settings))
 		isRefusing := hasWarning(status, "roster_stale") && hasWarning(status, "roster_refused")

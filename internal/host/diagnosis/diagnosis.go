@@ -111,7 +111,7 @@ func (diagnoser *Diagnoser) Run(ctx context.Context) {
 	}
 	var checkedAt time.Time
 	var loggedWarnings []node.Warning
-	for wait.Sleep(ctx, pollInterval) == nil {
+	for wait.SleepAligned(ctx, pollInterval) == nil {
 		members, status := diagnoser.GetState()
 		if status.MayBeCutOff() || time.Since(checkedAt) >= workingInterval {
 			checkedAt = time.Now()

@@ -11,12 +11,13 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/host/diskio"
+	"treecast/internal/host/wait"
 )
 
 // retentionGranularity is the least number of segments into which RetentionSize and RetentionAge are divided.
 const retentionGranularity = 16
 
-// maintenanceInterval is the least time between two passes that nothing awaits. Each commit and checkpoint would cause one.
+// maintenanceInterval is the time between two passes that nothing awaits. Each commit and checkpoint would cause one.
 const maintenanceInterval = time.Second
 
 // runMaintenance does all the writing that commits must not wait for.
@@ -42,7 +43,7 @@ func (log *diskLog) runMaintenance() {
 func (log *diskLog) waitForMaintenance(err error) (isOpen bool) {
 	delay, interruption := retryInterval, signal(nil)
 	if err == nil {
-		delay, interruption = min(maintenanceInterval, log.getProgressDelay()), log.urgentMaintenanceSignal
+		delay, interruption = min(wait.AlignDelay(maintenanceInterval), log.getProgressDelay()), log.urgentMaintenanceSignal
 	}
 	select {
 	case <-log.stopped:

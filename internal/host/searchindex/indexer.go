@@ -55,7 +55,7 @@ func (index *Index) MaintainSearchIndex(ctx context.Context, listTexts TextListe
 	case <-ctx.Done():
 		return
 	}
-	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
+	for delay := time.Duration(0); wait.SleepAligned(ctx, delay) == nil; {
 		delay = pollInterval
 		// The next call repeats any other failed step. Searches scan meanwhile.
 		if err := index.extendSearchIndex(ctx, listTexts); diskio.IsDiskFull(err) || diskio.IsDiskFull(log.Err()) {
