@@ -48,9 +48,17 @@ func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells [
 	slices.SortStableFunc(relay.groups, func(a, b group) int { return cmp.Compare(a.sendAt, b.sendAt) })
 }
 
-// sendDueCells sends the groups that are due, unless this node has stalled past
+// GetNextSendTime returns when SendDueCells is next due.
+func (relay *Relay) GetNextSendTime() clock.Local {
+	if len(relay.groups) == 0 {
+		return clock.Never
+	}
+	return relay.groups[0].sendAt
+}
+
+// SendDueCells sends the groups that are due, unless this node has stalled past
 // their slot, or cells exceed its uplink.
-func (relay *Relay) sendDueCells(now clock.Local) {
+func (relay *Relay) SendDueCells(now clock.Local) {
 	for len(relay.groups) > 0 && relay.groups[0].sendAt <= now {
 		for _, cell := range relay.groups[0].cells {
 			if now >= relay.groups[0].deadline || !relay.Uplink.AdmitCell(now) {
