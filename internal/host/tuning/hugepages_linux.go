@@ -1,9 +1,15 @@
 package tuning
 
 import (
+	"fmt"
+	"os"
+	"reflect"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // hugePageChunkSize keeps each mapping small enough for the kernel's overcommit check.
@@ -23,4 +29,27 @@ func RequestHugePages(size int64) {
 	}
 	runtime.KeepAlive(chunks)
 	debug.FreeOSMemory()
+}
+
+// collapseInitialPages moves the program's code, and the heap that exists already, to huge pages. The latter gets the
+// stacks and the long-lived objects. Each saves about 2% of a node's CPU time (journal/node-cost.md).
+func collapseInitialPages() {
+	mappings, _ := os.ReadFile("/proc/self/maps") // A failure only costs CPU time.
+	for _, inCodeOrHeap := range []any{collapseInitialPages, mappings} {
+		start, size := findMapping(string(mappings), reflect.ValueOf(inCodeOrHeap).Pointer())
+		for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, size, advice) // Linux before 6.1 and some file systems refuse.
+		}
+	}
+}
+
+// findMapping returns the range in the text of /proc/PID/maps that contains address, or a size of 0.
+func findMapping(mappings string, address uintptr) (start, size uintptr) {
+	for line := range strings.Lines(mappings) {
+		var end uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x", &start, &end); err == nil && start <= address && address < end {
+			return start, end - start
+		}
+	}
+	return 0, 0
 }

@@ -4,3 +4,5 @@ package tuning
 
 // RequestHugePages has an effect on Linux only.
 func RequestHugePages(int64) {}
+
+func collapseInitialPages() {}

@@ -18,6 +18,7 @@ func TuneRuntime() {
 		runtime.GOMAXPROCS(ProcessorCount)
 	}
 	// A node runs in short bursts with a cold TLB, whose misses are slow in a virtual machine.
+	collapseInitialPages()
 	RequestHugePages(heapGoalSize)
 	if os.Getenv("GOGC") == "" {
 		adjustGCPercent(defaultGCPercent)
