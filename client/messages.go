@@ -25,6 +25,12 @@ type Entry struct {
 	IsLast bool `json:"last,omitempty"`
 	Gap    *Gap `json:"gap,omitempty"`
 	Annotation
+	// KeptCursor is set if the node keeps the message apart from its log, as a watch's match. Cursor is then its former one, or empty.
+	KeptCursor string `json:"kept_cursor,omitempty"`
+	// IsArchived: the kept message was never in this node's log.
+	IsArchived bool `json:"archived,omitempty"`
+	// Fingerprint is set with Filter.HasFingerprints.
+	Fingerprint Fingerprint `json:"fingerprint,omitempty"`
 	// Payload is untrusted: any member can send any bytes.
 	Payload []byte `json:"payload,omitempty"`
 }

@@ -13,12 +13,16 @@ const AnyWatch = "*"
 type Watch struct {
 	Name  string `json:"name"`
 	Query string `json:"query"`
+	// HasWholeWords is as in Filter.
+	HasWholeWords bool `json:"whole_words,omitempty"`
 	// SeenCursor is the end of the log at the watch's creation, or the cursor of the latest MarkWatchSeen.
 	SeenCursor string `json:"seen_cursor"`
-	// NewCount is the number of matches after SeenCursor.
+	// NewCount is the number of matches after SeenCursor, and of those that backfill has added since.
 	NewCount uint64 `json:"new_count"`
 	// HasGap: entries after SeenCursor were missed, removed or damaged, so there may have been further matches.
 	HasGap bool `json:"has_gap,omitempty"`
+	// KeptCount is the number of matches that the node keeps apart from its log. Search finds them.
+	KeptCount uint64 `json:"kept_count,omitempty"`
 }
 
 // WatchList is the response to GET /v1/watches.
@@ -46,7 +50,12 @@ func (client *Client) ListWatches(ctx context.Context) ([]Watch, error) {
 
 // PutWatch saves a query, as in Filter.Match, and replaces the query of a watch with that name.
 func (client *Client) PutWatch(ctx context.Context, name, query string) error {
-	return client.changeWatch(ctx, http.MethodPut, name, newQuery("match", query))
+	return client.SaveWatch(ctx, Watch{Name: name, Query: query})
+}
+
+// SaveWatch is PutWatch for the Name, Query and HasWholeWords of watch.
+func (client *Client) SaveWatch(ctx context.Context, watch Watch) error {
+	return client.changeWatch(ctx, http.MethodPut, watch.Name, Filter{Match: watch.Query, HasWholeWords: watch.HasWholeWords}.newQuery())
 }
 
 // MarkWatchSeen advances a watch's SeenCursor to cursor, or to the end of the log if that is empty.
@@ -54,7 +63,7 @@ func (client *Client) MarkWatchSeen(ctx context.Context, name, cursor string) er
 	return client.changeWatch(ctx, http.MethodPatch, name, newQuery("seen_cursor", cursor))
 }
 
-// RemoveWatch erases a watch. An unknown name gives CodeNotFound.
+// RemoveWatch erases a watch and its kept matches. An unknown name gives CodeNotFound.
 func (client *Client) RemoveWatch(ctx context.Context, name string) error {
 	return client.changeWatch(ctx, http.MethodDelete, name, nil)
 }

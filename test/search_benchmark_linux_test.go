@@ -52,7 +52,7 @@ func generateSearchCases(t testing.TB, corpus texttest.Corpus, countPerClass int
 					"P", string(rare[:min(len(rare), 4)]), "D", fmt.Sprint(random.IntN(1_000_000)),
 				).Replace(string(symbol))
 			}
-			parsed, err := query.Parse(text)
+			parsed, err := query.Parse(text, query.SyntaxSubstrings)
 			checkNoError(t, err)
 			cases = append(cases, &searchCase{class: class[0], text: text, query: parsed})
 		}

@@ -11,6 +11,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
+	"treecast/internal/host/watchkeeper"
 )
 
 func TestSearchPassesAnyNumberOfSkips(t *testing.T) {
@@ -48,9 +49,9 @@ func TestCachedBatchHidesNoChangeOfStatus(t *testing.T) {
 }
 
 func TestWatchCountsAnEarlyAmendmentWithItsTip(t *testing.T) {
-	parsed, err := query.Parse("harbor")
+	parsed, err := query.Parse("harbor", query.SyntaxSubstrings)
 	requireNoError(t, err)
-	watch := &parsedWatch{query: parsed}
+	watch := &parsedWatch{Rule: watchkeeper.Rule{Selection: parsed}}
 	for _, step := range []struct {
 		annotation    client.Annotation
 		text          string
@@ -107,7 +108,7 @@ func TestPinningShowsNoPayloadWithoutTheScopeRead(t *testing.T) {
 }
 
 func TestPinMatchesByItsAmendment(t *testing.T) {
-	parsed, err := query.Parse("dredging")
+	parsed, err := query.Parse("dredging", query.SyntaxSubstrings)
 	requireNoError(t, err)
 	filter := entryFilter{query: parsed}
 	for text, expected := range map[string]bool{"the dredging license": true, "the permit": false} {

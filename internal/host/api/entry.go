@@ -13,12 +13,15 @@ import (
 	"treecast/client"
 	"treecast/internal/format/clock"
 	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/query"
 )
 
 // entryEncoder formats a receive time once for all entries of one second.
 type entryEncoder struct {
 	second     clock.Network
 	secondText []byte
+	// addsFingerprints gives each message the member fingerprint.
+	addsFingerprints bool
 }
 
 // eventEncoder reuses a buffer that is small enough to stay in the processor's cache.
@@ -83,6 +86,15 @@ func (encoder *entryEncoder) appendEntry(buffer []byte, entry inboxlog.Entry) []
 		members, _ := json.Marshal(entry.Annotation.Annotation) // No field can fail.
 		buffer = append(append(buffer, ','), members[1:len(members)-1]...)
 	}
+	if entry.KeptCursor != "" {
+		buffer = append(append(append(buffer, `,"kept_cursor":"`...), entry.KeptCursor...), '"')
+	}
+	if entry.IsBackfilled {
+		buffer = append(buffer, `,"archived":true`...)
+	}
+	if encoder.addsFingerprints {
+		buffer = append(appendBase64(append(buffer, `,"fingerprint":"`...), query.ComputeFingerprint(entry.GetPayload())), '"')
+	}
 	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.GetPayload())
 	return append(buffer, `"}`...)
 }
@@ -114,7 +126,7 @@ func appendBase64(buffer, data []byte) []byte {
 
 func convertGap(stored inboxlog.Entry) client.Entry {
 	gap := stored.Gap
-	entry := client.Entry{Cursor: stored.Cursor, Gap: &client.Gap{EntryCount: gap.EntryCount}}
+	entry := client.Entry{Cursor: stored.Cursor, KeptCursor: stored.KeptCursor, Gap: &client.Gap{EntryCount: gap.EntryCount}}
 	switch missed := gap.Missed; {
 	case gap.Reason == inboxlog.GapRetention:
 		entry.Gap.Kind = client.GapRetention

@@ -13,7 +13,7 @@ import (
 
 // appendFilterParameters appends the names of the parameters that parseFilter reads.
 func appendFilterParameters(names ...string) []string {
-	return append(names, "match", "text", "tag", "watch")
+	return append(names, "match", "text", "tag", "watch", "whole_words", "exclude", "fingerprints")
 }
 
 // entryFilter selects the entries of a page, a stream or a search.
@@ -27,6 +27,25 @@ type entryFilter struct {
 	omitsUnknownTips bool
 	// hasAllAmendments: every amendment matches.
 	hasAllAmendments bool
+	// appliesExclusions: query lacks the matches of the exclusions even without a watch.
+	appliesExclusions bool
+	addsFingerprints  bool
+}
+
+func (filter *entryFilter) newEncoder() entryEncoder {
+	return entryEncoder{addsFingerprints: filter.addsFingerprints}
+}
+
+// parseMatch returns the query in the parameters match and whole_words.
+func parseMatch(parameters url.Values) (parsed query.Query, syntax query.Syntax, err error) {
+	hasWholeWords, err := parseFlag(parameters, "whole_words")
+	if syntax = query.SyntaxSubstrings; hasWholeWords {
+		syntax = query.SyntaxWholeWords
+	}
+	if err == nil {
+		parsed, err = parseQueryText(parameters.Get("match"), func(text string) (query.Query, error) { return query.Parse(text, syntax) })
+	}
+	return parsed, syntax, err
 }
 
 func parseQueryText(text string, parse func(string) (query.Query, error)) (query.Query, error) {
@@ -38,7 +57,7 @@ func parseQueryText(text string, parse func(string) (query.Query, error)) (query
 }
 
 func (handler *handler) parseFilter(parameters url.Values) (filter entryFilter, err error) {
-	expression, err := parseQueryText(parameters.Get("match"), query.Parse)
+	expression, _, err := parseMatch(parameters)
 	if err != nil {
 		return filter, err
 	}
@@ -47,8 +66,10 @@ func (handler *handler) parseFilter(parameters url.Values) (filter entryFilter, 
 		return filter, err
 	}
 	filter.fixedQuery, filter.watchName = query.MatchAll(expression, words), parameters.Get("watch")
-	if filter.hasAllAmendments, err = parseFlag(parameters, "all_amendments"); err != nil {
-		return filter, err
+	for name, flag := range map[string]*bool{"all_amendments": &filter.hasAllAmendments, "exclude": &filter.appliesExclusions, "fingerprints": &filter.addsFingerprints} {
+		if *flag, err = parseFlag(parameters, name); err != nil {
+			return filter, err
+		}
 	}
 	const tagSize = len(message.Tag{})
 	filter.tag, err = hex.DecodeString(parameters.Get("tag"))
@@ -63,6 +84,9 @@ func (handler *handler) parseFilter(parameters url.Values) (filter entryFilter, 
 // resolveWatch sets query. A stream repeats the call, so that it follows changes of its watch.
 func (filter *entryFilter) resolveWatch(watches *watchTable) error {
 	if filter.query = filter.fixedQuery; filter.watchName == "" {
+		if filter.appliesExclusions {
+			filter.query = query.MatchAll(filter.fixedQuery, watches.getUnexcludedQuery())
+		}
 		return nil
 	}
 	watched, err := watches.getQuery(filter.watchName)

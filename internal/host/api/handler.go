@@ -82,13 +82,16 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodGet, streamPath, accessRead, append(appendFilterParameters("after"), "all_amendments", "lastEventId"), handler.serveStream},
 		{http.MethodGet, "/v1/messages/search", accessRead, appendFilterParameters("until", "reorder_until", "history_cursor", "limit"), handler.serveSearch},
 		{http.MethodGet, messagePathPrefix + "{id}", accessRead, nil, handler.serveMessage},
-		{http.MethodGet, "/v1/pins", accessRead, []string{"match"}, handler.servePinList},
+		{http.MethodGet, "/v1/pins", accessRead, []string{"match", "watch", "whole_words"}, handler.servePinList},
 		{http.MethodPut, pinPathPrefix + "{id}", accessCurate, nil, handler.servePinCreation},
 		{http.MethodDelete, pinPathPrefix + "{id}", accessCurate, nil, handler.servePinRemoval},
 		{http.MethodGet, "/v1/watches", accessRead, nil, handler.serveWatchList},
-		{http.MethodPut, watchPathPrefix + "{name}", accessCurate, []string{"match"}, handler.serveWatchCreation},
+		{http.MethodPut, watchPathPrefix + "{name}", accessCurate, []string{"match", "whole_words"}, handler.serveWatchCreation},
 		{http.MethodPatch, watchPathPrefix + "{name}", accessCurate, []string{"seen_cursor"}, handler.serveWatchCursor},
 		{http.MethodDelete, watchPathPrefix + "{name}", accessCurate, nil, handler.serveWatchRemoval},
+		{http.MethodGet, "/v1/exclusions", accessRead, nil, handler.serveExclusionList},
+		{http.MethodPut, exclusionPathPrefix + "{name}", accessCurate, []string{"match", "whole_words"}, handler.serveExclusionCreation},
+		{http.MethodDelete, exclusionPathPrefix + "{name}", accessCurate, nil, handler.serveExclusionRemoval},
 		{http.MethodGet, "/v1/status", accessStatus, nil, handler.serveStatus},
 		{http.MethodGet, "/metrics", accessMetrics, nil, handler.serveMetrics},
 		{http.MethodGet, "/openapi.yaml", accessAnyToken, nil, serveOpenAPIDescription},
@@ -186,6 +189,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 
 type responseBody interface {
 	client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
+		client.ExclusionList |
 		client.NamedToken | client.TokenList | client.ReplyList | client.Annotation | *client.Error | struct{}
 }
 

@@ -51,6 +51,7 @@ type Storage interface {
 	LogReader
 	PinStorage
 	WatchStorage
+	KeptStorage
 }
 
 var _ Storage = (*store.Store)(nil)
@@ -77,7 +78,7 @@ func (handler *handler) servePage(writer http.ResponseWriter, request *http.Requ
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	var encoder entryEncoder
+	encoder := filter.newEncoder()
 	buffer := []byte(`{"messages":[`)
 	entryCount, listedCount, isShortened := 0, 0, false
 	for len(entries) > 0 {
@@ -166,7 +167,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	writer.Header().Set("X-Accel-Buffering", "no")
 	// Chunked encoding would split each batch into three system calls.
 	writer.Header().Set("Transfer-Encoding", "identity")
-	var encoder eventEncoder
+	encoder := eventEncoder{entryEncoder: filter.newEncoder()}
 	readNextBatch := handler.batches.readBatch
 	if filter.query.IsEmpty() {
 		readNextBatch = readBatch // The cache would only keep its messages in memory.

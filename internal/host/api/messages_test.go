@@ -284,6 +284,7 @@ func (repeatingLog) FindEntry(message.ID) (inboxlog.Entry, bool, error) {
 
 // logStorage is a Storage of which only the log is used.
 type logStorage struct {
+	KeptStorage
 	LogReader
 	PinStorage
 	WatchStorage

@@ -168,6 +168,9 @@ paths:
         - $ref: "#/components/parameters/Text"
         - $ref: "#/components/parameters/Tag"
         - $ref: "#/components/parameters/Watch"
+        - $ref: "#/components/parameters/WholeWords"
+        - $ref: "#/components/parameters/Exclude"
+        - $ref: "#/components/parameters/Fingerprints"
       responses:
         "200":
           description: A page, which is empty at the end of the log. With a filter, limit counts the omitted entries too, and the end is a next_cursor that equals after.
@@ -192,6 +195,9 @@ paths:
         - $ref: "#/components/parameters/Text"
         - $ref: "#/components/parameters/Tag"
         - $ref: "#/components/parameters/Watch"
+        - $ref: "#/components/parameters/WholeWords"
+        - $ref: "#/components/parameters/Exclude"
+        - $ref: "#/components/parameters/Fingerprints"
         - {name: all_amendments, in: query, schema: {type: boolean}, description: "Also send the amendments that do not match, with is_unmatched."}
         - {name: lastEventId, in: query, schema: {type: string}, description: Stands for the header Last-Event-ID.}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Takes priority over after.}
@@ -203,9 +209,9 @@ paths:
   /v1/messages/search:
     get:
       operationId: searchLog
-      summary: Search the retained log, newest first
+      summary: Search the retained log and then the kept messages, newest first
       parameters:
-        - {name: until, in: query, schema: {type: string}, description: The cursor of the newest entry to consider. By default the end of the log.}
+        - {name: until, in: query, schema: {type: string}, description: "The cursor or kept_cursor of the newest entry to consider. By default the end of the log."}
         - {name: reorder_until, in: query, schema: {type: string}, description: "The end_cursor of a status, the same in each request of a search. Lists what a catch-up has fetched after the newer entries that arrived meanwhile."}
         - {name: history_cursor, in: query, schema: {type: string}, description: "That of the same status. The answer is then unknown_cursor if a restart has changed the order, after which the search would miss entries."}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "At most 1,000. Skipped gaps count as one, and with reorder_until a final retention gap can exceed the limit."}
@@ -213,6 +219,9 @@ paths:
         - $ref: "#/components/parameters/Text"
         - $ref: "#/components/parameters/Tag"
         - $ref: "#/components/parameters/Watch"
+        - $ref: "#/components/parameters/WholeWords"
+        - $ref: "#/components/parameters/Exclude"
+        - $ref: "#/components/parameters/Fingerprints"
       responses:
         "200":
           description: The matches among at most 1,048,576 entries or about 32 MiB of candidates, and the gaps that may hide further ones.
@@ -230,7 +239,7 @@ paths:
   /v1/messages/{id}:
     get:
       operationId: getMessage
-      summary: Get one message from this node's log or pins, without asking the network
+      summary: Get one message from this node's log, pins or kept messages, without asking the network
       parameters:
         - $ref: "#/components/parameters/MessageID"
       responses:
@@ -242,6 +251,8 @@ paths:
       summary: List the pinned messages
       parameters:
         - $ref: "#/components/parameters/Match"
+        - $ref: "#/components/parameters/Watch"
+        - $ref: "#/components/parameters/WholeWords"
       responses:
         "200":
           description: At most 1,000 entries, latest delivery first.
@@ -296,6 +307,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/WatchName"
         - {name: match, in: query, required: true, schema: {type: string}, description: "The query, as in a search."}
+        - $ref: "#/components/parameters/WholeWords"
       responses:
         "200": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
@@ -310,7 +322,48 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeWatch
-      summary: Erase a watch
+      summary: Erase a watch and its kept matches
+      parameters:
+        - $ref: "#/components/parameters/WatchName"
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/exclusions:
+    get:
+      operationId: listExclusions
+      summary: List the saved queries whose matches no watch has
+      responses:
+        "200":
+          description: The exclusions in the order of their names. They count toward the limit of 256 watches.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [exclusions]
+                properties:
+                  exclusions:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, query]
+                      properties: {name: {type: string}, query: {type: string}, whole_words: {type: boolean}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/exclusions/{name}:
+    put:
+      operationId: putExclusion
+      summary: Save an exclusion, or replace its query
+      parameters:
+        - $ref: "#/components/parameters/WatchName"
+        - {name: match, in: query, required: true, schema: {type: string}, description: "The query, as in a search."}
+        - $ref: "#/components/parameters/WholeWords"
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeExclusion
+      summary: Erase an exclusion
       parameters:
         - $ref: "#/components/parameters/WatchName"
       responses:
@@ -430,10 +483,13 @@ components:
     loginCode: {type: http, scheme: bearer, description: An unused login code.}
   parameters:
     After: {name: after, in: query, schema: {type: string}, description: The cursor to start after. By default the start of the log.}
-    Match: {name: match, in: query, schema: {type: string}, description: 'Only messages that match this query of words, "phrases", OR, NOT and parentheses. Up to 1,024 bytes and 64 terms.'}
+    Match: {name: match, in: query, schema: {type: string}, description: 'Only messages that match this query of words, "phrases", lang:CODE, OR, NOT and parentheses. Up to 1,024 bytes and 64 terms.'}
     Text: {name: text, in: query, schema: {type: string}, description: Only messages that contain each of these words. No character is an operator.}
     Tag: {name: tag, in: query, schema: {type: string, pattern: "^([0-9a-f]{32}){1,2}$"}, description: "Only this channel: its tag, or the first half of it."}
     Watch: {name: watch, in: query, schema: {type: string}, description: "Only the matches of the watch with this name, or with * those of any watch."}
+    WholeWords: {name: whole_words, in: query, schema: {type: boolean}, description: "The words of match are whole words, unless an asterisk at either end stands for any rest."}
+    Exclude: {name: exclude, in: query, schema: {type: boolean}, description: "Omit the matches of the exclusions, as watch always does. It omits nothing while they are unreadable."}
+    Fingerprints: {name: fingerprints, in: query, schema: {type: boolean}, description: Give each message a fingerprint.}
     MessageID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
     WatchName: {name: name, in: path, required: true, schema: {type: string}, description: Text of at most 128 bytes.}
   responses:
@@ -561,6 +617,8 @@ components:
         name: {type: string}
         query: {type: string}
         seen_cursor: {type: string}
+        whole_words: {type: boolean}
+        kept_count: {type: integer, minimum: 1, description: The matches that are kept apart from the log.}
         new_count: {type: integer, minimum: 0, description: The matches after seen_cursor.}
         has_gap: {type: boolean, description: "Present if entries after seen_cursor were missed, removed or damaged before they were counted."}
     Entry:
@@ -579,6 +637,9 @@ components:
         last: {type: boolean, description: "Present if this message ends its channel, at the length limit or by the sender's choice. A channel can also end without one."}
         received_at: {type: string, format: date-time, description: When this node delivered the message.}
         payload: {type: string, format: byte, description: Untrusted. Any member can send any bytes.}
+        kept_cursor: {type: string, description: "Present if the entry is kept apart from the log. As until, it starts a search here. The entry's cursor is the one that it had in the log, or empty."}
+        archived: {type: boolean, description: Present in a kept message that was never in this node's log.}
+        fingerprint: {type: string, format: byte, description: "64 bytes. Two texts are nearly identical if at least 70% of the offsets at which either has a byte other than 0 are equal."}
         accepts_replies: {type: boolean, description: Present in a tip that was sent with a secret.}
         author_key: {type: string, description: "A tip and its amendments share it, and nobody without their secret can use it."}
         kind: {type: string, enum: [correction, retraction], description: Absent in a tip.}

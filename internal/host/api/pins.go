@@ -32,7 +32,7 @@ func parsePathID(request *http.Request, pathPrefix string) (message.ID, error) {
 	return id, nil
 }
 
-// findEntry searches the log and the pins for the ID in the request's path. A request to
+// findEntry searches the log, the pins and the kept messages for the ID in the request's path. A request to
 // another node would show it this desk's interest.
 func (handler *handler) findEntry(request *http.Request, pathPrefix string) (inboxlog.Entry, error) {
 	id, err := parsePathID(request, pathPrefix)
@@ -47,7 +47,11 @@ func (handler *handler) findEntry(request *http.Request, pathPrefix string) (inb
 	if index := inboxlog.FindMessageIndex(pins, id); index >= 0 {
 		return pins[index], nil
 	}
-	return inboxlog.Entry{}, cmp.Or[error](logErr, err,
+	entry, exists, keptErr := handler.findKeptEntry(id)
+	if exists {
+		return entry, nil
+	}
+	return inboxlog.Entry{}, cmp.Or[error](logErr, err, keptErr,
 		newError(client.CodeNotFound, "this node stores no message with this ID; it has not arrived, or retention has removed it"))
 }
 
@@ -91,6 +95,7 @@ func (handler *handler) servePinCreation(writer http.ResponseWriter, request *ht
 	if err != nil {
 		return err
 	}
+	entry.KeptCursor, entry.IsBackfilled = "", false
 	if err := handler.log.AddPin(entry); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/kept"
 )
 
 const (
@@ -36,10 +37,10 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	filter.omitsUnknownTips = true
-	var encoder entryEncoder
+	encoder := filter.newEncoder()
 	var results searchResults
-	buffer, scannedSize := []byte(`{"messages":[`), 0
-	nextCursor, remainingCount, err := handler.log.SearchEntries(request.Context(), inboxlog.Search{
+	buffer, scannedSize, isVisiting := []byte(`{"messages":[`), 0, true
+	search := inboxlog.Search{
 		Until:         query.Get("until"),
 		ReorderUntil:  query.Get("reorder_until"),
 		MaxEntryCount: maxSearchedCount,
@@ -55,9 +56,17 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 			if filter.matchesEntry(entry) {
 				results.addEntry(entry)
 			}
-			return results.count < limit && results.skipCount < maxSkipsPerSearch && scannedSize < maxScannedSize
+			isVisiting = results.count < limit && results.skipCount < maxSkipsPerSearch && scannedSize < maxScannedSize
+			return isVisiting
 		},
-	})
+	}
+	var nextCursor string
+	var remainingCount uint64
+	if until, isKept := kept.ParseCursor(search.Until); isKept {
+		nextCursor, remainingCount, err = handler.searchKeptEntries(request.Context(), &filter, &until, true, search.Visit)
+	} else if nextCursor, remainingCount, err = handler.log.SearchEntries(request.Context(), search); err == nil && nextCursor == "" {
+		nextCursor, remainingCount, err = handler.searchKeptEntries(request.Context(), &filter, nil, isVisiting, search.Visit)
+	}
 	if err != nil {
 		return err
 	}

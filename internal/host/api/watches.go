@@ -10,7 +10,6 @@ import (
 
 	"treecast/client"
 	"treecast/internal/host/inboxlog"
-	"treecast/internal/host/query"
 	"treecast/internal/host/store"
 )
 
@@ -27,18 +26,28 @@ func (handler *handler) serveWatchList(writer http.ResponseWriter, request *http
 	return err
 }
 
-// serveWatchCreation keeps the SeenCursor of a watch that it replaces, so that a repeat changes nothing.
+// parseWatch returns the watch or exclusion that a request describes.
+func parseWatch(name string, parameters url.Values) (store.Watch, error) {
+	if len(name) > maxWatchNameSize || !utf8.ValidString(name) || slices.Contains([]string{"", ".", "..", client.AnyWatch}, name) {
+		return store.Watch{}, newError(client.CodeInvalidRequest, `a name must have 1 to %d bytes of text, and cannot be ".", ".." or "*"`, maxWatchNameSize)
+	}
+	parsed, syntax, err := parseMatch(parameters)
+	if err == nil && parsed.IsEmpty() {
+		err = newError(client.CodeInvalidRequest, "a watch or an exclusion needs a query")
+	}
+	return store.Watch{Name: name, Query: parameters.Get("match"), Syntax: syntax}, err
+}
+
+// serveWatchCreation keeps what has been seen of a watch that it replaces, so that a repeat changes nothing.
 func (handler *handler) serveWatchCreation(writer http.ResponseWriter, request *http.Request, parameters url.Values) error {
-	created := store.Watch{Name: strings.TrimPrefix(request.URL.Path, watchPathPrefix), Query: parameters.Get("match"), SeenCursor: handler.log.EndCursor()}
-	if name := created.Name; len(name) > maxWatchNameSize || !utf8.ValidString(name) || slices.Contains([]string{"", ".", "..", client.AnyWatch}, name) {
-		return newError(client.CodeInvalidRequest, `a watch's name must have 1 to %d bytes of text, and cannot be ".", ".." or "*"`, maxWatchNameSize)
+	created, err := parseWatch(strings.TrimPrefix(request.URL.Path, watchPathPrefix), parameters)
+	if err != nil {
+		return err
 	}
-	if parsed, err := parseQueryText(created.Query, query.Parse); err != nil || parsed.IsEmpty() {
-		return cmp.Or[error](err, newError(client.CodeInvalidRequest, "a watch needs a query"))
-	}
+	created.SeenCursor = handler.log.EndCursor()
 	return handler.serveWatchChange(writer, func(watches []*parsedWatch) error {
 		if replaced, _ := findWatch(watches, created.Name); replaced != nil {
-			created.SeenCursor = replaced.SeenCursor
+			created.SeenCursor, created.SeenNumber = replaced.SeenCursor, replaced.SeenNumber
 		}
 		return handler.log.PutWatch(created)
 	})
@@ -52,10 +61,18 @@ func (handler *handler) serveWatchCursor(writer http.ResponseWriter, request *ht
 	}
 	return handler.serveWatchChange(writer, func(watches []*parsedWatch) error {
 		watch, err := findWatch(watches, strings.TrimPrefix(request.URL.Path, watchPathPrefix))
-		if err != nil || checkCursor(handler.log, watch.SeenCursor) == nil && inboxlog.CompareCursors(seenCursor, watch.SeenCursor) <= 0 {
+		if err != nil {
 			return err
 		}
-		return handler.log.PutWatch(store.Watch{Name: watch.Name, Query: watch.Query, SeenCursor: seenCursor})
+		seen := watch.Watch
+		if checkCursor(handler.log, seen.SeenCursor) != nil || inboxlog.CompareCursors(seenCursor, seen.SeenCursor) > 0 {
+			seen.SeenCursor = seenCursor
+		}
+		summary, err := handler.log.GetKeptStore().Summarize(watch.collection, seen.SeenNumber)
+		if summary.NewBackfillCount > 0 {
+			seen.SeenNumber = summary.LastNumber
+		}
+		return cmp.Or(err, handler.log.PutWatch(seen))
 	})
 }
 
@@ -64,7 +81,7 @@ func (handler *handler) serveWatchRemoval(writer http.ResponseWriter, request *h
 		watch, err := findWatch(watches, strings.TrimPrefix(request.URL.Path, watchPathPrefix))
 		if err == nil {
 			handler.watches.removals.addRemoval()
-			_, err = handler.log.RemoveWatch(watch.Name)
+			_, err = handler.log.RemoveWatch(watch.Watch)
 		}
 		return err
 	})

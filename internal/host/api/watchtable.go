@@ -12,8 +12,10 @@ import (
 	"treecast/client"
 	"treecast/internal/core/recent"
 	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/kept"
 	"treecast/internal/host/query"
 	"treecast/internal/host/store"
+	"treecast/internal/host/watchkeeper"
 )
 
 // maxCountedEntryCount bounds the time of one request for the watches.
@@ -23,13 +25,13 @@ const maxCountedEntryCount = 1 << 13
 type WatchStorage interface {
 	ListWatches() ([]store.Watch, error)
 	PutWatch(watch store.Watch) error
-	RemoveWatch(name string) (existed bool, err error)
+	RemoveWatch(watch store.Watch) (existed bool, err error)
 }
 
 // parsedWatch is a stored watch and its count of new matches, which exists only in memory.
 type parsedWatch struct {
-	store.Watch
-	query query.Query
+	watchkeeper.Rule
+	collection kept.Collection
 
 	// matches and hasGap describe the entries from SeenCursor to countedCursor. watchTable.mutex guards them and the following fields.
 	countedCursor string
@@ -60,7 +62,7 @@ func (watch *parsedWatch) countMessage(entry inboxlog.Entry, document *query.Doc
 	annotation, match := cmp.Or(entry.Annotation, &inboxlog.Annotation{}), matchCount{1, entry.Cursor}
 	early, _ := watch.earlyCounts.Get(annotation.AuthorKey)
 	switch {
-	case watch.query.MatchesDocument(document):
+	case watch.Selection.MatchesDocument(document):
 		if watch.matches = watch.matches.add(match); annotation.AcceptsReplies && early.count > 0 {
 			watch.matches = watch.matches.add(early)
 			watch.earlyCounts.Set(annotation.AuthorKey, matchCount{})
@@ -69,7 +71,7 @@ func (watch *parsedWatch) countMessage(entry inboxlog.Entry, document *query.Doc
 	case annotation.TipID == "":
 		watch.earlyCounts.Capacity = maxEarlyAuthorCount
 		watch.earlyCounts.Set(annotation.AuthorKey, early.add(match))
-	case watch.query.MatchesPayload(annotation.TipText):
+	case watch.Selection.MatchesPayload(annotation.TipText):
 		watch.matches = watch.matches.add(match)
 	}
 }
@@ -83,6 +85,22 @@ type watchTable struct {
 	removals removalCounter
 	// watches is nil until the first use. Streams read it without waiting for a write.
 	watches atomic.Pointer[[]*parsedWatch]
+	// unexcluded selects what no exclusion matches. It is set before watches.
+	unexcluded atomic.Pointer[query.Query]
+	// stored is the list from which both were parsed.
+	stored []store.Watch
+}
+
+// getUnexcludedQuery selects everything while the exclusions are unreadable, so that the desk can still read its tips.
+func (table *watchTable) getUnexcludedQuery() query.Query {
+	if _, err := table.getWatches(); err != nil {
+		return query.Query{}
+	}
+	return *table.unexcluded.Load()
+}
+
+func listExclusions(stored []store.Watch) []store.Watch {
+	return slices.DeleteFunc(slices.Clone(stored), func(watch store.Watch) bool { return !watch.IsExclusion })
 }
 
 func (table *watchTable) getWatches() ([]*parsedWatch, error) {
@@ -100,20 +118,29 @@ func (table *watchTable) reloadLocked() (watches []*parsedWatch, err error) {
 	if err != nil {
 		return nil, err
 	}
-	previous := cmp.Or(table.watches.Load(), new([]*parsedWatch))
-	for _, stored := range storedWatches {
-		watch, _ := findWatch(*previous, stored.Name)
-		if watch == nil || watch.Watch != stored {
-			watch = &parsedWatch{Watch: stored, countedCursor: stored.SeenCursor}
-			if watch.query, err = query.ParseStored(stored.Query); err != nil {
-				return nil, err
-			}
-			if checkCursor(table.storage, stored.SeenCursor) != nil { // The log was lost, so all of the present one is new.
+	previous := table.watches.Load()
+	if previous != nil && slices.Equal(storedWatches, table.stored) {
+		return *previous, nil
+	}
+	rules, unexcluded, err := watchkeeper.ParseRules(storedWatches)
+	if err != nil {
+		return nil, err
+	}
+	if previous == nil || !slices.Equal(listExclusions(storedWatches), listExclusions(table.stored)) {
+		previous = new([]*parsedWatch)
+	}
+	for _, rule := range rules {
+		watch, _ := findWatch(*previous, rule.Name)
+		if watch == nil || watch.Watch != rule.Watch {
+			watch = &parsedWatch{Rule: rule, collection: kept.GetWatchCollection(rule.Name), countedCursor: rule.SeenCursor}
+			if checkCursor(table.storage, rule.SeenCursor) != nil { // The log was lost, so all of the present one is new.
 				watch.countedCursor, watch.hasGap = "", true
 			}
 		}
 		watches = append(watches, watch)
 	}
+	table.stored = storedWatches
+	table.unexcluded.Store(&unexcluded)
 	table.watches.Store(&watches)
 	return watches, nil
 }
@@ -137,7 +164,7 @@ func (table *watchTable) getQuery(name string) (query.Query, error) {
 	} else if name == client.AnyWatch {
 		queries := make([]query.Query, len(watches))
 		for index, watch := range watches {
-			queries[index] = watch.query
+			queries[index] = watch.Selection
 		}
 		return query.MatchAny(queries...), nil
 	}
@@ -145,7 +172,7 @@ func (table *watchTable) getQuery(name string) (query.Query, error) {
 	if err != nil {
 		return query.Query{}, err
 	}
-	return watch.query, nil
+	return watch.Selection, nil
 }
 
 // changeWatches runs change, which writes to the storage, on the present watches.
@@ -178,10 +205,13 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 			var entries []inboxlog.Entry
 			entries, _, err = table.storage.ReadEntries(watch.SeenCursor, 1)
 			watch.hasGap = len(entries) > 0 && entries[0].Gap != nil && entries[0].Gap.Reason == inboxlog.GapRetention &&
-				inboxlog.CompareCursors(entries[0].Cursor, watch.matches.firstCursor) >= 0
+				inboxlog.CompareCursors(entries[0].Cursor, watch.matches.firstCursor) >= 0 && !table.isKept(watch, watch.SeenCursor, entries[0].Cursor)
 		}
+		summary, keptErr := table.storage.GetKeptStore().Summarize(watch.collection, watch.SeenNumber)
+		err = cmp.Or(err, keptErr)
 		list.Watches = append(list.Watches, client.Watch{
-			Name: watch.Name, Query: watch.Query, SeenCursor: watch.SeenCursor, NewCount: watch.matches.count, HasGap: watch.hasGap,
+			Name: watch.Name, Query: watch.Query, HasWholeWords: watch.Syntax == query.SyntaxWholeWords, SeenCursor: watch.SeenCursor,
+			NewCount: watch.matches.count + summary.NewBackfillCount, HasGap: watch.hasGap, KeptCount: summary.RecordCount,
 		})
 	}
 	return list, err
@@ -203,6 +233,12 @@ func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err e
 		for index, entry := range entries {
 			switch isNew = isNew || inboxlog.CompareCursors(entry.Cursor, watch.countedCursor) > 0; {
 			case !isNew:
+			case entry.Gap != nil && entry.Gap.Reason == inboxlog.GapRetention:
+				after := watch.countedCursor
+				if index > 0 { // Retention has run during the read.
+					after = slices.MaxFunc([]string{after, entries[index-1].Cursor}, inboxlog.CompareCursors)
+				}
+				table.countKeptMatches(watch, after, entry.Cursor)
 			case entry.Gap != nil: // Any member can cause a gap in a channel of its own.
 				watch.hasGap = watch.hasGap || !entry.Gap.Missed.HasTag()
 			default:

@@ -55,7 +55,8 @@ type commandLine struct {
 	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
 	Search  searchCommand  `cmd:"" help:"Print the stored deliveries that match QUERY, newest first."`
 	Show    showCommand    `cmd:"" help:"Print the stored delivery that has this ID."`
-	Watch   watchCommand   `cmd:"" help:"Save queries, and count their new matches."`
+	Watch   watchCommand   `cmd:"" help:"Save queries, and count and keep their matches."`
+	Exclude excludeCommand `cmd:"" help:"Save queries, such as for spam, whose matches no watch has."`
 	Pin     pinCommand     `cmd:"" help:"Keep deliveries beyond retention."`
 	Forward forwardCommand `cmd:"" help:"Post deliveries to a webhook, in order and at least once."`
 	Token   tokenCommand   `cmd:"" help:"Create, list and revoke API tokens with limited scopes."`

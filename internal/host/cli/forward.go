@@ -14,13 +14,14 @@ import (
 
 type forwardCommand struct {
 	ConfigFlag
-	URL        string         `required:"" placeholder:"URL" env:"TREECAST_FORWARD_URL" help:"The webhook. It gets one POST for each entry, which is repeated until the status is 2xx."`
-	CursorFile string         `required:"" placeholder:"FILE" help:"Records what the webhook has accepted, so that the next run continues there."`
-	Match      *string        `placeholder:"QUERY" env:"TREECAST_FORWARD_MATCH" help:"Post only the deliveries that match this query, as in search, and gaps."`
-	Watch      *string        `placeholder:"NAME" help:"Post only the matches of this watch, or with '*' of any watch, and gaps."`
-	Format     forward.Format `enum:"json,ninjs" default:"json" help:"The body: json, as tail --json prints it, or ninjs for IPTC ninjs 2.1."`
-	Header     []string       `sep:"\n" placeholder:"'NAME: VALUE'" env:"TREECAST_FORWARD_HEADER" help:"A further header. Put a secret in the variable, which other users cannot see."`
-	FromEnd    bool           `help:"If FILE does not exist, start with the next delivery instead of the start of the log."`
+	URL        string  `required:"" placeholder:"URL" env:"TREECAST_FORWARD_URL" help:"The webhook. It gets one POST for each entry, which is repeated until the status is 2xx."`
+	CursorFile string  `required:"" placeholder:"FILE" help:"Records what the webhook has accepted, so that the next run continues there."`
+	Match      *string `placeholder:"QUERY" env:"TREECAST_FORWARD_MATCH" help:"Post only the deliveries that match this query, as in search, and gaps."`
+	Watch      *string `placeholder:"NAME" help:"Post only the matches of this watch, or with '*' of any watch, and gaps."`
+	FilterFlags
+	Format  forward.Format `enum:"json,ninjs" default:"json" help:"The body: json, as tail --json prints it, or ninjs for IPTC ninjs 2.1."`
+	Header  []string       `sep:"\n" placeholder:"'NAME: VALUE'" env:"TREECAST_FORWARD_HEADER" help:"A further header. Put a secret in the variable, which other users cannot see."`
+	FromEnd bool           `help:"If FILE does not exist, start with the next delivery instead of the start of the log."`
 }
 
 // Validate refuses an empty --cursor-file, --match or --watch, such as an unset shell variable.
@@ -53,7 +54,7 @@ func (command *forwardCommand) Run() error {
 		logger.Warn("the node is not running", "error", err)
 	}
 	err = forward.Forwarder{
-		Node: nodeClient, Filter: client.Filter{Match: *cmp.Or(command.Match, new("")), Watch: *cmp.Or(command.Watch, new(""))}, Webhook: webhook,
+		Node: nodeClient, Filter: command.completeFilter(client.Filter{Match: *cmp.Or(command.Match, new("")), Watch: *cmp.Or(command.Watch, new(""))}), Webhook: webhook,
 		CursorPath: command.CursorFile, StartsAtEnd: command.FromEnd, Logger: logger,
 	}.Run(ctx)
 	if ctx.Err() != nil {

@@ -11,10 +11,21 @@ import (
 
 type searchCommand struct {
 	ConfigFlag
-	Query string `arg:"" help:"Words that must all occur, \"whole words or phrases\", OR, NOT and parentheses. Letter case and accents are ignored."`
-	Tag   string `help:"Search only this channel."`
-	Limit uint   `placeholder:"N" help:"Stop after N matches. Default: no limit."`
+	Query *string `arg:"" optional:"" help:"Words that must all occur, \"whole words or phrases\", lang:CODE, OR, NOT and parentheses. Letter case and accents are ignored."`
+	Tag   string  `help:"Search only this channel."`
+	Limit uint    `placeholder:"N" help:"Stop after N matches. Default: no limit."`
+	Watch string  `placeholder:"NAME" help:"Search only the matches of this watch, or with '*' of any watch."`
+	FilterFlags
+	GroupFlag
 	EntryFormatFlag
+}
+
+// Validate requires a query or a watch.
+func (command *searchCommand) Validate() error {
+	if command.Query == nil && command.Watch == "" {
+		return errors.New(`expected "<query>" or --watch`)
+	}
+	return nil
 }
 
 func (command *searchCommand) Run() error {
@@ -25,7 +36,8 @@ func (command *searchCommand) Run() error {
 	catchUpErr := waitForCatchUp(nodeClient)
 	printEntry, output := command.newPrinter()
 	var matchCount uint
-	for entry, err := range nodeClient.Search(context.Background(), client.Filter{Match: command.Query, Tag: command.Tag}) {
+	filter := client.Filter{Match: *cmp.Or(command.Query, new("")), Tag: command.Tag, Watch: command.Watch, HasFingerprints: command.Group}
+	for entry, err := range nodeClient.Search(context.Background(), command.completeFilter(filter)) {
 		if err != nil {
 			return err
 		}

@@ -36,9 +36,14 @@ func (flag EntryFormatFlag) newPrinter() (printEntry func(client.Entry) error, o
 	encoder := json.NewEncoder(output)
 	info, err := os.Stdout.Stat()
 	isTerminal := err == nil && info.Mode()&os.ModeCharDevice != 0
+	var groups groupPrinter
 	return func(entry client.Entry) error {
 		if flag.JSON {
 			return encoder.Encode(entry)
+		}
+		if similarID := groups.findSimilarID(entry); similarID != "" {
+			_, err := output.Write([]byte(formatSimilarEntry(entry, similarID)))
+			return err
 		}
 		_, err := output.Write([]byte(formatEntry(entry, isTerminal)))
 		return err
@@ -51,6 +56,8 @@ type tailCommand struct {
 	Follow bool   `short:"f" help:"Keep printing new deliveries, across restarts of the node."`
 	Match  string `placeholder:"QUERY" help:"Print only the deliveries that match this query, as in search, and gaps."`
 	Watch  string `placeholder:"NAME" help:"Print only the matches of this watch, or with '*' of any watch, and gaps."`
+	FilterFlags
+	GroupFlag
 	EntryFormatFlag
 }
 
@@ -60,7 +67,7 @@ func (command *tailCommand) Run() error {
 		return err
 	}
 	printEntry, output := command.newPrinter()
-	filter := client.Filter{Match: command.Match, Watch: command.Watch}
+	filter := command.completeFilter(client.Filter{Match: command.Match, Watch: command.Watch, HasFingerprints: command.Group})
 	ctx := context.Background()
 	if !command.Follow {
 		_, err := nodeClient.ReadMatchesToEnd(ctx, command.After, filter, printEntry)
@@ -85,7 +92,7 @@ func (command *tailCommand) Run() error {
 
 // formatEntry reports a channel's end only to a terminal, because scripts expect one line per entry.
 func formatEntry(entry client.Entry, isTerminal bool) string {
-	text := fmt.Sprintf("%s  %s\n", entry.Cursor, describeEntry(entry))
+	text := fmt.Sprintf("%s  %s\n", cmp.Or(entry.KeptCursor, entry.Cursor), describeEntry(entry))
 	if entry.IsLast && isTerminal {
 		text += fmt.Sprintf("%s  end: channel %.*s has ended\n", entry.Cursor, tagDigitCount, entry.Tag)
 	}

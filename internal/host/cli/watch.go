@@ -14,18 +14,19 @@ type watchCommand struct {
 	Add    watchAddCommand    `cmd:"" help:"Save a query under a name, or replace that name's query."`
 	List   watchListCommand   `cmd:"" help:"List the watches and their numbers of new matches."`
 	Seen   watchSeenCommand   `cmd:"" help:"Reset a watch's number of new matches."`
-	Remove watchRemoveCommand `cmd:"" help:"Erase a watch."`
+	Remove watchRemoveCommand `cmd:"" help:"Erase a watch and its kept matches."`
 }
 
 type watchAddCommand struct {
 	ConfigFlag
-	Name  string `arg:"" help:"The watch's name."`
-	Query string `arg:"" help:"A query, as in search."`
+	Name string `arg:"" help:"The watch's name."`
+	SavedQueryArgument
 }
 
 func (command *watchAddCommand) Run() error {
 	return command.callNode(func(ctx context.Context, nodeClient *client.Client) error {
-		return printOnSuccess(nodeClient.PutWatch(ctx, command.Name, command.Query), "saved; this node's disk shows the query until the watch is removed")
+		err := nodeClient.SaveWatch(ctx, client.Watch{Name: command.Name, Query: command.Query, HasWholeWords: command.WholeWords})
+		return printOnSuccess(err, "saved; this node's disk shows the query until the watch is removed")
 	})
 }
 
@@ -53,6 +54,9 @@ func (command *watchListCommand) Run() error {
 		newCount := fmt.Sprint(watch.NewCount)
 		if watch.HasGap {
 			newCount += " and a gap"
+		}
+		if watch.KeptCount > 0 {
+			newCount += fmt.Sprintf(" (%d kept)", watch.KeptCount)
 		}
 		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\n", escapePayload([]byte(watch.Name)), newCount, escapePayload([]byte(watch.Query)))
 	}

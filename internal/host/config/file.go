@@ -33,6 +33,7 @@ type document struct {
 	APIToken             string  `toml:"api_token"`
 	RetentionAge         string  `toml:"retention_age"`
 	RetentionSize        string  `toml:"retention_size"`
+	KeptSize             string  `toml:"kept_size,omitempty"`
 	UploadMbitsPerSecond float64 `toml:"upload_mbit_s"`
 	DownloadBudget       float64 `toml:"download_mbit_s,omitempty"`
 	LogLevel             string  `toml:"log_level"`
@@ -119,6 +120,9 @@ func newDocument(node Node) document {
 		DownloadBudget:       node.DownloadMbitsPerSecond,
 		LogLevel:             strings.ToLower(node.LogLevel.String()),
 	}
+	if node.KeptBytes != 0 {
+		encoded.KeptSize = formatSize(node.KeptBytes)
+	}
 	if node.ListenAddress.IsValid() {
 		encoded.ListenAddress = node.ListenAddress.String()
 	}
@@ -146,9 +150,19 @@ func (decoded document) toNode() (Node, error) {
 		parseSetting(&node.APIAddress, "api_address", decoded.APIAddress, parseOptionalAddress, addressExample),
 		parseSetting(&node.RetentionAge, "retention_age", decoded.RetentionAge, time.ParseDuration, `a duration such as "24h"`),
 		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, ParseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
+		parseSetting(&node.KeptBytes, "kept_size", decoded.KeptSize, parseOptionalSize, `a whole number and a unit, such as "128MiB"`),
 		parseSetting(&node.LogLevel, "log_level", decoded.LogLevel, parseLogLevel, `"debug", "info", "warn" or "error"`),
 	)
 	return node, err
+}
+
+// parseOptionalSize returns 0 only for an empty text.
+func parseOptionalSize(text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	size, err := ParseSize(text)
+	return max(size, 1), err
 }
 
 func parseSetting[Value any](setting *Value, key, text string, parse func(string) (Value, error), expected string) error {

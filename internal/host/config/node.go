@@ -70,6 +70,8 @@ type Node struct {
 	// needs broadcast rate * payload size of disk: 2.7 GiB per hour at 200/s of 4 KiB.
 	RetentionAge   time.Duration
 	RetentionBytes int64
+	// KeptBytes is the quota of the watches' matches that retention has removed, and of backfill. 0 selects kept.DefaultQuota.
+	KeptBytes int64
 	// UploadMbitsPerSecond is the uplink capacity that the node may use. Above the
 	// real capacity, cells queue behind gossip in the network and miss their slot;
 	// below it, the node serves its neighbors more slowly than it could.
@@ -132,6 +134,8 @@ func (node Node) Validate() error {
 		return fmt.Errorf("retention_age is %s; expected at least %s", node.RetentionAge, MinRetentionAge)
 	case node.RetentionBytes < MinRetentionBytes:
 		return fmt.Errorf("retention_size is %d bytes; expected at least %s", node.RetentionBytes, formatSize(MinRetentionBytes))
+	case node.KeptBytes != 0 && node.KeptBytes < MinRetentionBytes:
+		return fmt.Errorf("kept_size is %d bytes; expected at least %s", node.KeptBytes, formatSize(MinRetentionBytes))
 	case !(node.UploadMbitsPerSecond >= MinUploadMbitsPerSecond) || math.IsInf(node.UploadMbitsPerSecond, 0):
 		return fmt.Errorf("upload_mbit_s is %v; expected a finite number of at least %v", node.UploadMbitsPerSecond, MinUploadMbitsPerSecond)
 	case node.DownloadMbitsPerSecond == 0:

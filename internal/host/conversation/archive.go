@@ -154,7 +154,7 @@ func (log *Log) evictChunks(ctx context.Context, limit int) error {
 				latest, _ := log.index.getRank(keyAmendment, f.author[:])
 				if _, isPinned := kept.tips[f.author]; latest.position != getChunkPosition(number) {
 					continue
-				} else if isPinned || tip != (rank{}) {
+				} else if isPinned || tip != (rank{}) || log.mayBeKept(f.author) {
 					moved = append(moved, entry)
 				} else {
 					log.index.putRank(keyAmendment, f.author[:], rank{})

@@ -172,6 +172,9 @@ func (log *Log) annotateEntry(ctx context.Context, entry *inboxlog.Entry) (isVis
 		annotation.Kind = client.KindRetraction
 	}
 	tip, err := log.findTip(f.author)
+	if tip == nil && err == nil {
+		tip, err = log.findKeptTip(f.author)
+	}
 	if tip != nil {
 		annotation.TipID, annotation.TipTag, annotation.TipText = tip.Message.ID().String(), tip.Message.Tag(), tip.content
 	}
@@ -203,11 +206,11 @@ func (log *Log) mayTipMatch(ctx context.Context, author authorKey, mayMatch func
 	}
 	indexed, err := log.findRank(keyTip, author)
 	if indexed == (rank{}) {
-		return err != nil
+		return err != nil || log.mayBeKept(author)
 	}
 	tip, err := log.ReadEntryAt(indexed.position)
 	if tip.Message == nil {
-		return err != nil
+		return err != nil || log.mayBeKept(author)
 	}
 	f := splitFrame(tip.Message.Payload())
 	return f != nil && mayMatch(tip.Message.Tag(), f.content)

@@ -29,7 +29,7 @@ func TestIndexedSearchFindsATipWithItsRetraction(t *testing.T) {
 	defer cancel()
 	follower.Go(func() { f.Follow(ctx) })
 
-	parsed, _ := query.Parse(`"harbor"`)
+	parsed, _ := query.Parse(`"harbor"`, query.SyntaxSubstrings)
 	for testedCount := len(others); testedCount > len(others)/2; {
 		var ids []message.ID
 		testedCount = 0

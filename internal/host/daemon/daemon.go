@@ -25,6 +25,7 @@ import (
 	"treecast/internal/host/rsatoken"
 	"treecast/internal/host/store"
 	"treecast/internal/host/transport"
+	"treecast/internal/host/watchkeeper"
 )
 
 // Options are the settings of Run that are not in the configuration file.
@@ -117,6 +118,10 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	if daemon.apiLog = daemon.conversationLog; !config.ShowsCanaries {
 		daemon.apiLog = canaryFilter{daemon.conversationLog, config.OperatorKey}
 	}
+	daemon.store.Kept.Quota = cmp.Or(config.KeptBytes, daemon.store.Kept.Quota)
+	daemon.keeper = watchkeeper.New(daemon.conversationLog, func(entry inboxlog.Entry) bool {
+		return !config.ShowsCanaries && canaryFilter{operator: config.OperatorKey}.isCanary(entry)
+	}, daemon.logger)
 
 	member.copyRosterFile(daemon.logger)
 	daemon.transport.SetRoster(member.roster)
@@ -185,6 +190,7 @@ type daemon struct {
 	apiToken         string
 	sessionDirectory string
 	conversationLog  *conversation.Log
+	keeper           *watchkeeper.Keeper
 	apiLog           api.Storage
 	editWarnings     func([]node.Warning) []node.Warning
 

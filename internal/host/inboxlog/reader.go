@@ -23,6 +23,9 @@ type Entry struct {
 	Annotation *Annotation
 	// SkippedIDs is set if Gap is a skip. A Store returns one ID in each entry.
 	SkippedIDs []message.ID
+	// KeptCursor and IsBackfilled are set only by package kept.
+	KeptCursor   string
+	IsBackfilled bool
 }
 
 // GapReason says why a Gap stands in place of messages.

@@ -12,19 +12,22 @@ const gramSize = 4
 
 // Document is a payload that is prepared for many queries. It is safe for concurrent use.
 type Document struct {
-	folded []byte
+	payload, folded []byte
 	// grams is a Bloom filter, with one hash function, of the n-grams of folded. Its length is a power of 2, or 0 if there is none.
 	grams []byte
 
 	mutex sync.Mutex
 	// spans spares the phrases that share their first word its repeated search. It stays empty without grams.
 	spans map[string]wordSpan
+
+	languageOnce sync.Once
+	language     language
 }
 
 // wordSpan is a range of offsets in a text.
 type wordSpan struct{ start, end int }
 
-// NewDocument costs about as much as ten searches for a word. Afterwards, most absent words are rejected without a search.
+// NewDocument retains payload. It costs about as much as ten searches for a word. Afterwards, most absent words are rejected without a search.
 func NewDocument(payload []byte) *Document {
 	const maxFilterSize = 4096
 	folder := textFolderPool.Get().(*textFolder)
@@ -35,7 +38,7 @@ func NewDocument(payload []byte) *Document {
 		index, mask := hashGram(folded[offset : offset+gramSize])
 		grams[index&(len(grams)-1)] |= mask
 	}
-	return &Document{folded: folded, grams: grams}
+	return &Document{payload: payload, folded: folded, grams: grams}
 }
 
 // hashGram returns the bit of the n-gram at the start of text. The caller reduces index to the filter's size.

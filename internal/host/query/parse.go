@@ -52,21 +52,34 @@ func ParseWords(text string) (Query, error) {
 	return MatchAll(terms...), nil
 }
 
+// Syntax selects the meaning of a word without quotation marks. Its values are stored.
+type Syntax uint8
+
+// The syntaxes.
+const (
+	// SyntaxWithoutLanguages is SyntaxSubstrings with lang:CODE as an ordinary word, as in the watches of earlier releases.
+	SyntaxWithoutLanguages Syntax = iota
+	// SyntaxSubstrings: a word also matches within longer ones.
+	SyntaxSubstrings
+	// SyntaxWholeWords: a word matches whole words, and an asterisk at either end stands for any rest.
+	SyntaxWholeWords
+)
+
 // Parse returns the query of text, which is empty if text is blank. The web inbox shows its errors to the user.
 //
 //	disjunction = conjunction {"OR" conjunction}
 //	conjunction = operand {["AND"] operand}
-//	operand     = ("NOT" | "-") operand | "(" disjunction ")" | '"' phrase '"' | word
-func Parse(text string) (Query, error) { return parseQuery(text, false) }
+//	operand     = ("NOT" | "-") operand | "(" disjunction ")" | '"' phrase '"' | "lang:" code | word
+func Parse(text string, syntax Syntax) (Query, error) { return parseQuery(text, syntax, false) }
 
 // ParseStored is Parse for a query that was valid when it was stored. A term whose characters are ignored by now matches nothing.
-func ParseStored(text string) (Query, error) { return parseQuery(text, true) }
+func ParseStored(text string, syntax Syntax) (Query, error) { return parseQuery(text, syntax, true) }
 
-func parseQuery(text string, permitsEmptyTerms bool) (Query, error) {
+func parseQuery(text string, syntax Syntax, permitsEmptyTerms bool) (Query, error) {
 	if err := checkText(text); err != nil {
 		return Query{}, err
 	}
-	parser := parser{tokens: splitTokens(text), permitsEmptyTerms: permitsEmptyTerms}
+	parser := parser{tokens: splitTokens(text), syntax: syntax, permitsEmptyTerms: permitsEmptyTerms}
 	if len(parser.tokens) == 0 {
 		return Query{}, nil
 	}
@@ -101,6 +114,7 @@ func startsOperand(prefix string) bool {
 type parser struct {
 	tokens            []string
 	index, termCount  int
+	syntax            Syntax
 	permitsEmptyTerms bool
 }
 
@@ -161,7 +175,10 @@ func (parser *parser) parseOperand() (Query, error) {
 	if parser.termCount++; parser.termCount > maxTermCount {
 		return Query{}, errTooManyTerms
 	}
-	term, err := parseTerm(token)
+	if code, isLanguage := strings.CutPrefix(strings.ToLower(token), languagePrefix); isLanguage && parser.syntax != SyntaxWithoutLanguages {
+		return parseLanguage(code)
+	}
+	term, err := parseTerm(token, parser.syntax)
 	if errors.Is(err, errEmptyTerm) && parser.permitsEmptyTerms {
 		return MatchAny(), nil
 	}
@@ -169,7 +186,7 @@ func (parser *parser) parseOperand() (Query, error) {
 }
 
 // parseTerm parses a word or a phrase.
-func parseTerm(token string) (Query, error) {
+func parseTerm(token string, syntax Syntax) (Query, error) {
 	opened := strings.TrimLeft(token, quotationMarks)
 	content := strings.TrimRight(opened, quotationMarks)
 	folded := bytes.TrimSpace(foldText([]byte(content)))
@@ -178,6 +195,8 @@ func parseTerm(token string) (Query, error) {
 		return Query{}, errors.New("a closing quotation mark is missing")
 	case len(folded) == 0:
 		return Query{}, errEmptyTerm
+	case opened == token && syntax == SyntaxWholeWords:
+		return parseWholeWord(folded), nil
 	case opened == token:
 		return Query{operator: operatorSubstring, words: [][]byte{folded}}, nil
 	}
@@ -187,4 +206,15 @@ func parseTerm(token string) (Query, error) {
 		return Query{operator: operatorSubstring, words: [][]byte{folded}}, nil
 	}
 	return Query{operator: operatorPhrase, words: words}, nil
+}
+
+func parseWholeWord(folded []byte) Query {
+	word := bytes.Trim(folded, "*")
+	switch {
+	case !bytes.ContainsFunc(word, isWordCharacter):
+		return Query{operator: operatorSubstring, words: [][]byte{folded}}
+	case len(word) == len(folded):
+		return Query{operator: operatorPhrase, words: [][]byte{word}}
+	}
+	return Query{operator: operatorSubstring, words: [][]byte{word}, startsWord: folded[0] != '*', endsWord: folded[len(folded)-1] != '*'}
 }

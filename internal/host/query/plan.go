@@ -29,6 +29,7 @@ func (plan *Plan) addKeyRange(keys postings.KeyRange) {
 // addQuery adds necessary conditions for query, or for its negation, to a conjunction.
 func (plan *Plan) addQuery(extractor *KeyExtractor, query Query, isNegated bool) {
 	switch {
+	case query.operator == operatorLanguage: // The index has no languages.
 	case len(query.words) > 0 && isNegated: // Keys collide, so they cannot prove that a text has a term.
 	case len(query.words) > 0:
 		for _, keys := range extractor.listKeyRanges(query) {

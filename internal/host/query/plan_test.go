@@ -25,7 +25,7 @@ func openBlock(payloads ...string) *postings.Reader {
 }
 
 func checkMatchesAreCandidates(t *testing.T, block *postings.Reader, text string, payloads ...string) {
-	parsed, err := Parse(text)
+	parsed, err := Parse(text, SyntaxSubstrings)
 	plan := NewPlan(parsed, nil)
 	if err != nil || plan == nil {
 		return
@@ -65,7 +65,7 @@ func TestIndexExcludesNoMatch(t *testing.T) {
 func TestIndexExcludesOtherTexts(t *testing.T) {
 	block := openBlock("The airport of the city has a council. 中国 Москва")
 	for _, text := range []string{"z", "ic", "fsb", "harbor", `"port"`, `"city council"`, "€", "美", "国中", `"国 中"`, "киев", "نن", "@", "e.g", "city dock", "dock OR pier", "dock -city"} {
-		parsed, _ := Parse(text)
+		parsed, _ := Parse(text, SyntaxSubstrings)
 		if NewPlan(parsed, nil).SelectCandidates(block, 1) != (postings.Set{}) {
 			t.Errorf("the text is a candidate for %s", text)
 		}

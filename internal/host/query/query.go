@@ -13,6 +13,9 @@ type Query struct {
 	operands []Query
 	// words are folded. operatorSubstring has one, and operatorPhrase at least one.
 	words [][]byte
+	// startsWord and endsWord require a word boundary on that side of an operatorSubstring.
+	startsWord, endsWord bool
+	language             language
 }
 
 type operator uint8
@@ -23,13 +26,23 @@ const (
 	operatorNot
 	operatorSubstring
 	operatorPhrase
+	operatorLanguage
 )
 
 func combineQueries(operator operator, operands []Query) Query {
 	if len(operands) == 1 {
 		return operands[0]
 	}
-	return Query{operator: operator, operands: operands}
+	// Detecting a language costs more than all words, so they decide first.
+	var first, last []Query
+	for _, operand := range operands {
+		if operand.usesLanguage() {
+			last = append(last, operand)
+		} else {
+			first = append(first, operand)
+		}
+	}
+	return Query{operator: operator, operands: append(first, last...)}
 }
 
 // MatchAll returns the conjunction of queries.
@@ -46,6 +59,14 @@ func MatchAll(queries ...Query) Query {
 // MatchAny returns the disjunction of queries, which selects nothing if there are none.
 func MatchAny(queries ...Query) Query { return combineQueries(operatorOr, queries) }
 
+// MatchNone returns the query for the payloads that match none of queries.
+func MatchNone(queries ...Query) Query {
+	if len(queries) == 0 {
+		return Query{}
+	}
+	return Query{operator: operatorNot, operands: []Query{MatchAny(queries...)}}
+}
+
 // IsEmpty reports whether the query has no condition.
 func (query *Query) IsEmpty() bool { return query.operator == operatorAnd && len(query.operands) == 0 }
 
@@ -55,13 +76,16 @@ func (query *Query) MatchesPayload(payload []byte) bool {
 		return true
 	}
 	folder := textFolderPool.Get().(*textFolder)
-	isMatch := query.MatchesDocument(&Document{folded: folder.foldPayload(payload)})
+	isMatch := query.MatchesDocument(&Document{payload: payload, folded: folder.foldPayload(payload)})
 	textFolderPool.Put(folder)
 	return isMatch
 }
 
 // MatchesDocument is MatchesPayload for the payload of document.
-func (query *Query) MatchesDocument(document *Document) bool {
+func (query *Query) MatchesDocument(document *Document) bool { return query.evaluate(document, false) }
+
+// evaluate takes whether an odd number of negations enclose the query, so that an unknown language never rejects a payload.
+func (query *Query) evaluate(document *Document, isNegated bool) bool {
 	for _, word := range query.words {
 		if !document.mayContain(word) {
 			return false
@@ -69,19 +93,34 @@ func (query *Query) MatchesDocument(document *Document) bool {
 	}
 	switch query.operator {
 	case operatorSubstring:
-		return findWord(document.folded, query.words[0]) >= 0
+		return query.containsSubstring(document.folded)
+	case operatorLanguage:
+		detected := document.getLanguage()
+		return detected == query.language || detected == unknownLanguage && !isNegated
 	case operatorPhrase:
 		return containsPhrase(document.folded, query.words, document.findSpan(query.words[0]))
 	case operatorNot:
-		return !query.operands[0].MatchesDocument(document)
+		return !query.operands[0].evaluate(document, !isNegated)
 	default:
 		isDisjunction := query.operator == operatorOr
 		for index := range query.operands {
-			if query.operands[index].MatchesDocument(document) == isDisjunction {
+			if query.operands[index].evaluate(document, isNegated) == isDisjunction {
 				return isDisjunction
 			}
 		}
 		return !isDisjunction
+	}
+}
+
+func (query *Query) containsSubstring(text []byte) bool {
+	for start, word := 0, query.words[0]; ; start++ {
+		offset := findWord(text[start:], word)
+		if start += offset; offset < 0 {
+			return false
+		}
+		if (!query.startsWord || isWordBoundary(text, start)) && (!query.endsWord || isWordBoundary(text, start+len(word))) {
+			return true
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 
 func checkMatch(t rapid.TB, text, payload string, expected bool) {
 	t.Helper()
-	parsed, err := Parse(text)
+	parsed, err := Parse(text, SyntaxSubstrings)
 	if err != nil {
 		t.Fatalf("Parse(%q): %v", text, err)
 	}
@@ -80,7 +80,7 @@ func TestParseNamesTheError(t *testing.T) {
 		"a OR": `after "OR"`, "OR a": `before "OR"`, "a AND OR b": `before "OR"`, "NOT": `after "NOT"`, "\xff": "not UTF-8",
 		strings.Repeat("a ", maxTermCount+1): "more than 64", strings.Repeat("(", maxSize+1): "1025 bytes",
 	} {
-		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Parse(text, SyntaxSubstrings); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%.20q) returned %v; expected %q", text, err, expected)
 		}
 	}
@@ -147,7 +147,7 @@ func FuzzParse(f *testing.F) {
 	f.Add("@az[`az{", []byte("x@AZ[`aZ{"))
 	f.Add("ᾳ «İß»", []byte("ΑΙ iss"))
 	f.Fuzz(func(t *testing.T, text string, payload []byte) {
-		if parsed, err := Parse(text); err == nil {
+		if parsed, err := Parse(text, SyntaxSubstrings); err == nil {
 			checkMatch(t, text, string(payload), parsed.MatchesPayload(payload))
 		}
 		if folded := foldText(payload); !utf8.Valid(folded) {

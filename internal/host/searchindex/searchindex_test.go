@@ -109,7 +109,7 @@ func (store *indexedStore) drawQuery() (string, query.Query) {
 			parts[index] += string(source[:min(len(source), 1+store.random.IntN(12))])
 		}
 		text = strings.ReplaceAll(strings.Join(parts, ""), "!", "NOT")
-		if parsed, err := query.Parse(text); err == nil {
+		if parsed, err := query.Parse(text, query.SyntaxSubstrings); err == nil {
 			return text, parsed
 		}
 	}
@@ -154,7 +154,7 @@ func (store *indexedStore) checkSearches(count int) {
 
 // countTestedMessages searches for an absent word.
 func (store *indexedStore) countTestedMessages() int {
-	absent, _ := query.Parse("harbourmaster")
+	absent, _ := query.Parse("harbourmaster", query.SyntaxSubstrings)
 	_, testedCount := store.searchInSteps(absent, nil, query.NewPlan(absent, nil))
 	return testedCount
 }

@@ -27,7 +27,7 @@ type listFile[Item any] struct {
 	files      diskio.FileSystem
 	network    keys.NetworkID
 	appendItem func([]byte, Item) []byte
-	decodeItem func(*diskformat.Decoder, keys.NetworkID) Item
+	decodeItem func(input *diskformat.Decoder, network keys.NetworkID, version uint32) Item
 
 	mutex    sync.Mutex
 	isLoaded bool
@@ -50,7 +50,7 @@ func (list *listFile[Item]) decodeItems(data []byte) (items []Item, err error) {
 	}
 	input := &diskformat.Decoder{Remaining: body}
 	for len(input.Remaining) > 0 && input.Err == nil {
-		items = append(items, list.decodeItem(input, list.network))
+		items = append(items, list.decodeItem(input, list.network, diskformat.ReadVersion(data)))
 	}
 	return items, input.Finish()
 }

@@ -15,6 +15,7 @@ import (
 	"treecast/internal/host/diskformat"
 	"treecast/internal/host/diskio"
 	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/query"
 	"treecast/internal/testutil/disktest"
 )
 
@@ -68,7 +69,7 @@ func TestListsAreBounded(t *testing.T) {
 func FuzzDecodeLists(f *testing.F) {
 	pins, watches := newPinFile("", inboxlog.Options{Network: testNetwork}), newWatchFile("", inboxlog.Options{Network: testNetwork})
 	f.Add(pins.appendItem(nil, newPin(1)))
-	f.Add(watches.appendItem(nil, Watch{"name", "query", "cursor"}))
+	f.Add(watches.appendItem(nil, Watch{Name: "name", Query: "query", SeenCursor: "cursor"}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checkListEncoding(t, pins, body)
 		checkListEncoding(t, watches, body)
@@ -94,7 +95,7 @@ func TestPinsAndWatchesAreRemovedOnAFullDisk(t *testing.T) {
 	for serial := range 3 {
 		name := fmt.Sprint("story ", serial)
 		_, pinErr := store.RemovePin(newPin(serial).Message.ID())
-		_, watchErr := store.RemoveWatch(name)
+		_, watchErr := store.RemoveWatch(Watch{Name: name})
 		paths, err := filepath.Glob(filepath.Join(directory, "watches*"))
 		require.NoError(t, errors.Join(pinErr, watchErr, err))
 		for _, path := range paths {
@@ -103,4 +104,12 @@ func TestPinsAndWatchesAreRemovedOnAFullDisk(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWatchesOfVersion1KeepTheirSyntax(t *testing.T) {
+	body := diskformat.AppendList(diskformat.AppendList(diskformat.AppendList(nil, []byte("name")), []byte("lang:de")), []byte("cursor"))
+	watches, err := newWatchFile("", inboxlog.Options{Network: testNetwork}).
+		decodeItems(diskformat.EncodeDocument(diskformat.Format{Magic: watchesFormat.Magic, Version: 1}, testNetwork, body))
+	require.NoError(t, err)
+	require.Equal(t, "watch", watches[0], Watch{Name: "name", Query: "lang:de", SeenCursor: "cursor", Syntax: query.SyntaxWithoutLanguages})
 }

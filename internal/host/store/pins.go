@@ -22,7 +22,7 @@ func newPinFile(directory string, options inboxlog.Options) *listFile[inboxlog.E
 	return &listFile[inboxlog.Entry]{
 		path: filepath.Join(directory, "pins"), format: inboxlog.EntryListFormat, files: options.Files, network: options.Network,
 		appendItem: inboxlog.AppendEntry,
-		decodeItem: func(input *diskformat.Decoder, network keys.NetworkID) inboxlog.Entry {
+		decodeItem: func(input *diskformat.Decoder, network keys.NetworkID, _ uint32) inboxlog.Entry {
 			return inboxlog.DecodeEntry(input, network, nil)
 		},
 	}

@@ -13,6 +13,7 @@ import (
 	"treecast/internal/host/directorydb"
 	"treecast/internal/host/diskio"
 	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/kept"
 	"treecast/internal/host/outboxfile"
 	"treecast/internal/host/searchindex"
 )
@@ -33,6 +34,9 @@ type Store struct {
 	pins       *listFile[inboxlog.Entry]
 	amendments *listFile[inboxlog.Entry]
 	watches    *listFile[Watch]
+	// Kept has the messages that are kept apart from the log. keptMutex keeps a removed watch from getting further ones.
+	Kept      *kept.Store
+	keptMutex sync.Mutex
 
 	// mutex serializes Close and the outbox's I/O.
 	mutex    sync.Mutex
@@ -45,7 +49,7 @@ type Store struct {
 // Open creates or recovers the state in directory and locks it until Close.
 func Open(directory string, options inboxlog.Options) (*Store, error) {
 	options.ApplyDefaults()
-	store := &Store{directory: directory, options: options}
+	store := &Store{directory: directory, options: options, Kept: kept.New(directory, options)}
 	if err := store.open(); err != nil {
 		if store.database != nil {
 			diskio.CloseQuietly(store.database)

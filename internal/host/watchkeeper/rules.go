@@ -1,0 +1,48 @@
+package watchkeeper
+
+import (
+	"crypto/sha256"
+
+	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/query"
+	"treecast/internal/host/store"
+)
+
+// Rule is a watch with its parsed query.
+type Rule struct {
+	store.Watch
+	// Selection is the watch's query without the matches of the exclusions.
+	Selection query.Query
+}
+
+// GetDigest is the kept.Coverage.RuleDigest of the watch. A later exclusion, or its removal, leaves what was kept complete as it was.
+func (rule *Rule) GetDigest() [16]byte {
+	digest := sha256.Sum256(append([]byte{byte(rule.Syntax)}, rule.Query...))
+	return [16]byte(digest[:])
+}
+
+// matchesEntry takes a message and its document. An amendment also matches by its tip.
+func (rule *Rule) matchesEntry(entry inboxlog.Entry, document *query.Document) bool {
+	return rule.Selection.MatchesDocument(document) || entry.Annotation != nil && entry.Annotation.TipID != "" && rule.Selection.MatchesPayload(entry.Annotation.TipText)
+}
+
+// ParseRules returns the rules of the stored watches that are no exclusions, and the query of the payloads that match no exclusion.
+func ParseRules(stored []store.Watch) (rules []Rule, unexcluded query.Query, err error) {
+	var exclusions []query.Query
+	for _, watch := range stored {
+		parsed, err := query.ParseStored(watch.Query, watch.Syntax)
+		if err != nil {
+			return nil, query.Query{}, err
+		}
+		if watch.IsExclusion {
+			exclusions = append(exclusions, parsed)
+		} else {
+			rules = append(rules, Rule{watch, parsed})
+		}
+	}
+	unexcluded = query.MatchNone(exclusions...)
+	for index := range rules {
+		rules[index].Selection = query.MatchAll(rules[index].Selection, unexcluded)
+	}
+	return rules, unexcluded, nil
+}
