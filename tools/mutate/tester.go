@@ -16,7 +16,7 @@ import (
 
 // fallbackPackages are tested in this order if the mutated package's own tests pass.
 var fallbackPackages = []string{
-	"internal/core/inbox", "internal/core/gossip", "internal/core/outbox", "internal/core/node",
+	"internal/core/inbox", "internal/core/gossip", "internal/core/sender", "internal/core/node",
 	"internal/lab/histories", "internal/lab/fuzz", "internal/lab/adversary", "internal/lab/sim",
 }
 

@@ -142,14 +142,20 @@ func TestSideEffectsAreFound(t *testing.T) {
 
 func TestOnlyTheNodeCanReadTheOutbox(t *testing.T) {
 	packages := collectPackages(t)
-	for _, name := range []string{"core/gossip", "core/relay", "core/probe", "core/follower", "core/inbox", "core/directory", "core/outbox"} {
+	for _, name := range []string{"core/gossip", "core/relay", "core/probe", "core/follower", "core/inbox", "core/directory", "core/outbox", "core/sender"} {
 		if packages[name] == nil {
 			t.Errorf("package %s is not part of the core", name)
 		}
 	}
 	for name, found := range packages {
-		if name != "core/node" && slices.Contains(found.Imports, internalPrefix+"core/outbox") {
+		if name != "core/node" && name != "core/sender" && slices.Contains(found.Imports, internalPrefix+"core/outbox") {
 			t.Errorf("package %s imports outbox, so it could behave differently at a sender", name)
+		}
+	}
+	directories, _ := fs.Glob(os.DirFS("../.."), "*/*")
+	for _, name := range directories {
+		if found, err := build.ImportDir(filepath.Join("../..", name), 0); err == nil && name != "core/node" && slices.Contains(found.Imports, internalPrefix+"core/sender") {
+			t.Errorf("package %s imports sender; expected only core/node to", name)
 		}
 	}
 }

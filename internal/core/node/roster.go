@@ -84,7 +84,7 @@ func (node *Node) activateRoster() {
 	node.roster, node.activatedRoster = next, next
 	node.isActivationUnconfirmed = node.synchronizedAt == clock.Instant{}
 	node.inbox.SetRoster(next)
-	node.outbox.SetRoster(next)
+	node.sender.SetRoster(next)
 	node.prober.SetRoster(next)
 	node.availability.SetRoster(next)
 	node.updateMonitor()

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
 	"treecast/internal/core/schedule"
+	"treecast/internal/core/sender"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/onion"
 	"treecast/internal/format/roster"
@@ -19,8 +20,8 @@ func TestBurstThatHasBegunWaitsWhileTheRosterIsStale(t *testing.T) {
 	network, now := rostertest.NewNetwork(t, 4, nil), clock.Local(500_000*time.Hour)
 	headerCipher := onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion)
 	node := New(Config{Roster: network.Roster, HeaderCipher: headerCipher, Log: memorylog.New(0), UploadMbitPerSecond: 20}, now)
-	node.outbox.SetConditions(outbox.Conditions{BurstSize: 2, AdmissionProbability: 1})
-	if _, err := node.outbox.Submit(node.now.Network, outbox.Submission{Payload: []byte("tip")}); err != nil {
+	node.sender.SetConditions(sender.Conditions{BurstSize: 2, AdmissionProbability: 1})
+	if _, err := node.sender.Submit(node.now.Network, outbox.Submission{Payload: []byte("tip")}); err != nil {
 		t.Fatal(err)
 	}
 	node.TakeActions()

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"treecast/internal/core/outbox"
+	"treecast/internal/core/sender"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
@@ -51,7 +51,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		HasMajority:    node.prober.HasMajority(), IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability(),
-		PendingCount: node.outbox.CountPending(), Delays: node.prober.GetDelays(), Counters: node.counters,
+		PendingCount: node.sender.CountPending(), Delays: node.prober.GetDelays(), Counters: node.counters,
 	}
 	status.IsActivationUnconfirmed = node.isActivationUnconfirmed
 	status.KnownRosterSerial, status.TreeRate = node.rosters.GetKnownSerial(), node.roster.GetTreeRate(status.Self)
@@ -69,12 +69,12 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	obstacle, hasObstacle := node.findObstacle()
 	warn(hasObstacle, obstacle.Code, obstacle.Message)
 	// Only the status depends on the outbox here. What neighbors observe follows isReady.
-	isCheckingChannels := status.IsReady && node.outbox.IsCheckingChannels()
+	isCheckingChannels := status.IsReady && node.sender.IsCheckingChannels()
 	status.IsReady = status.IsReady && !isCheckingChannels
-	warn(isCheckingChannels, WarningCheckingChannels, outbox.CheckingChannelsReason)
-	deferralWarning := node.outbox.GetDeferralWarning()
+	warn(isCheckingChannels, WarningCheckingChannels, sender.CheckingChannelsReason)
+	deferralWarning := node.sender.GetDeferralWarning()
 	warn(deferralWarning != "", "broadcast_deferred", deferralWarning)
-	warn(node.outbox.HasWithheld(), "broadcast_withheld", outbox.WithholdingReason)
+	warn(node.sender.HasWithheld(), "broadcast_withheld", sender.WithholdingReason)
 	if refusal := node.rosters.GetRefusal(); refusal != nil {
 		warn(true, "roster_refused", refusal.Error())
 	}

@@ -11,12 +11,12 @@ func (node *Node) takeContent(offer relay.Offer) relay.Content {
 	if node.hasStaleRoster() {
 		return relay.Content{}
 	}
-	return node.outbox.TakeAttempt(offer)
+	return node.sender.TakeAttempt(offer)
 }
 
 func (node *Node) recordTree(content *message.Message) {
 	if content != nil {
-		node.outbox.RecordEmission(node.now.Local, content)
+		node.sender.RecordEmission(node.now.Local, content)
 	}
 	if node.roster.IsLarge() {
 		hopSuccess := max(decodeHopSuccess(node.hopSuccess), decodeHopSuccess(node.gossip.GetHopSuccess(node.getOwnHopSuccess())))

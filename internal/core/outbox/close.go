@@ -45,46 +45,30 @@ type stagedClosure struct {
 	name string
 }
 
-// ListChannels returns the stored channels in the order in which they were opened. It omits
-// those that were exhausted before this process started, whose names are erased.
-func (outbox *Outbox) ListChannels() []ChannelSummary {
-	summaries := make([]ChannelSummary, 0, len(outbox.channels))
-	for _, channel := range outbox.writer.stored.channels {
-		if channel.Name != "" {
-			summary := ChannelSummary{channel.Name, channel.Tag, channel.Last.Sequence, outbox.countRemaining(channel)}
-			if summary.Remaining == 0 && !outbox.isExhausted(channel) {
-				summary.Remaining = 1 // the roster may be outdated until the channel is checked
-			}
-			summaries = append(summaries, summary)
-		}
-	}
-	return summaries
-}
-
 // CloseChannel removes a channel from the next write, whose result appears in
 // TakeClosures. The name is free at once, and a reuse draws a new key. Pending
 // broadcasts are already signed and may have been released, so they continue.
-func (outbox *Outbox) CloseChannel(name string) (ClosureID, error) {
-	w := &outbox.writer
+func (store *Store[E]) CloseChannel(name string) (ClosureID, error) {
+	w := &store.writer
 	w.lastClosureID++
 	closure := stagedClosure{Closure{ID: w.lastClosureID}, name}
-	if !outbox.removeChannel(&closure) {
+	if !store.removeChannel(&closure) {
 		return closure.ID, w.repeatClosure(closure)
 	}
 	w.closures = append(w.closures, closure)
-	outbox.RequestWrite()
+	store.RequestWrite()
 	return closure.ID, nil
 }
 
 // removeChannel sets the PendingCount of closure, and reports whether its name was in use.
-func (outbox *Outbox) removeChannel(closure *stagedClosure) bool {
-	if index := outbox.findChannel(closure.name); closure.name == UnlistedEncryptedChannels {
-		outbox.closeUnlistedEncrypted(closure.ID)
+func (store *Store[E]) removeChannel(closure *stagedClosure) bool {
+	if index := store.Channels.findChannel(closure.name); closure.name == UnlistedEncryptedChannels {
+		store.closeUnlistedEncrypted(closure.ID)
 	} else if index >= 0 {
-		closure.PendingCount = outbox.closeRecords(outbox.channels[index].Tag, closure.ID)
-		outbox.channels = slices.Delete(outbox.channels, index, index+1)
-	} else if index = findName(outbox.exhaustedNames, closure.name); index >= 0 {
-		outbox.exhaustedNames = slices.Concat(outbox.exhaustedNames[:index], outbox.exhaustedNames[index+1:])
+		closure.PendingCount = store.closeRecords(store.Channels.channels[index].Tag, closure.ID)
+		store.Channels.channels = slices.Delete(store.Channels.channels, index, index+1)
+	} else if index = findName(store.Channels.exhaustedNames, closure.name); index >= 0 {
+		store.Channels.exhaustedNames = slices.Concat(store.Channels.exhaustedNames[:index], store.Channels.exhaustedNames[index+1:])
 	} else {
 		return false
 	}
@@ -92,34 +76,34 @@ func (outbox *Outbox) removeChannel(closure *stagedClosure) bool {
 }
 
 // restageClosures applies closures to the channels that a failed write has restored, for the next write.
-func (outbox *Outbox) restageClosures(closures []stagedClosure) {
-	w := &outbox.writer
+func (store *Store[E]) restageClosures(closures []stagedClosure) {
+	w := &store.writer
 	for _, closure := range closures {
 		// The name is unknown if an earlier closure has it, or if only a refused broadcast had opened its channel.
-		if closure.PendingCount = 0; outbox.removeChannel(&closure) || w.repeatClosure(closure) != nil {
+		if closure.PendingCount = 0; store.removeChannel(&closure) || w.repeatClosure(closure) != nil {
 			w.closures = append(w.closures, closure)
 		}
 	}
 }
 
-func (outbox *Outbox) closeUnlistedEncrypted(id ClosureID) {
-	outbox.exhaustedNames = slices.DeleteFunc(slices.Clone(outbox.exhaustedNames), NameDigest.isOfEncryptedName)
-	outbox.channels = slices.DeleteFunc(outbox.channels, func(channel Channel) bool {
+func (store *Store[E]) closeUnlistedEncrypted(id ClosureID) {
+	store.Channels.exhaustedNames = slices.DeleteFunc(slices.Clone(store.Channels.exhaustedNames), NameDigest.isOfEncryptedName)
+	store.Channels.channels = slices.DeleteFunc(store.Channels.channels, func(channel Channel) bool {
 		isClosed := channel.Name == "" && channel.NameDigest.isOfEncryptedName()
 		if isClosed {
-			outbox.closeRecords(channel.Tag, id)
+			store.closeRecords(channel.Tag, id)
 		}
 		return isClosed
 	})
 }
 
 // closeRecords marks the broadcasts with tag for erasure once they are final, and returns the number that are not yet.
-func (outbox *Outbox) closeRecords(tag message.Tag, id ClosureID) (pendingCount int) {
-	for _, candidate := range outbox.entries {
+func (store *Store[E]) closeRecords(tag message.Tag, id ClosureID) (pendingCount int) {
+	for candidate := range store.iterateEntries {
 		if candidate.Receipt.Tag != tag {
 			continue
 		}
-		if candidate.closureID = id; !candidate.isFinal() {
+		if candidate.closureID = id; !candidate.IsFinal() {
 			pendingCount++
 		}
 	}
@@ -141,19 +125,19 @@ func (w *writer) repeatClosure(repeated stagedClosure) error {
 	return fmt.Errorf("%w: this node has no channel named %.200q", ErrUnknownChannel, repeated.name)
 }
 
-func (outbox *Outbox) endClosure(closure stagedClosure, isStored bool) {
-	for _, candidate := range outbox.entries {
+func (store *Store[E]) endClosure(closure stagedClosure, isStored bool) {
+	for candidate := range store.iterateEntries {
 		if candidate.closureID == closure.ID && !isStored {
 			candidate.closureID = 0
 		}
 	}
 	closure.IsStored = isStored
-	outbox.closures = append(outbox.closures, closure.Closure)
+	store.endedClosures = append(store.endedClosures, closure.Closure)
 }
 
 // TakeClosures returns the closures whose write has ended since the last call.
-func (outbox *Outbox) TakeClosures() []Closure {
-	closures := outbox.closures
-	outbox.closures = nil
+func (store *Store[E]) TakeClosures() []Closure {
+	closures := store.endedClosures
+	store.endedClosures = nil
 	return closures
 }

@@ -36,6 +36,27 @@ type meter struct {
 	assumedShare float64
 	// bits is what all observations have revealed.
 	bits float64
+	// lastBits is what the latest observation has added, up to roster.SlowUptimeBits.
+	lastBits float64
+}
+
+// ChargeUptime takes a channel that sends a tree at now. bitmap may be nil.
+func (channel *Channel) ChargeUptime(now clock.Network, members *roster.Roster, bitmap *availability.Bitmap) {
+	next, bits := channel.meter.addObservation(now, members, bitmap)
+	channel.meter, channel.SpentBits = next, channel.SpentBits+float32(bits)
+}
+
+// IsUptimeChargeDue reports whether a retry at now counts as a new observation.
+func (channel Channel) IsUptimeChargeDue(now clock.Network) bool {
+	return channel.meter == nil || now.Sub(channel.meter.observedAt).Abs() >= meterInterval
+}
+
+// EstimateUptimeBits returns what the next ChargeUptime adds if the channel keeps its pace.
+func (channel Channel) EstimateUptimeBits() float64 {
+	if channel.meter == nil {
+		return 0
+	}
+	return channel.meter.lastBits
 }
 
 // addObservation returns the meter after a tree at now, and the bits that this adds. previous and bitmap may be nil.
@@ -56,7 +77,7 @@ func (previous *meter) addObservation(now clock.Network, members *roster.Roster,
 	}
 	share := min(max(next.countedShare*next.unobservedShare, next.independentShare, 1/float64(members.ActiveCount())), next.assumedShare)
 	addedBits := max(-math.Log2(share)-next.bits, 0)
-	next.bits += addedBits
+	next.bits, next.lastBits = next.bits+addedBits, min(addedBits, roster.SlowUptimeBits)
 	return &next, addedBits
 }
 

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+
+	"treecast/internal/format/message"
 )
 
 // maxExhaustedNameCount bounds Snapshot.ExhaustedNames, which each write holds, to 8 MiB.
@@ -43,80 +45,91 @@ func findName(digests []NameDigest, name string) int {
 	return -1
 }
 
-// channelTable is what a write stores of the channels.
-type channelTable struct {
-	channels []Channel
-	// exhaustedNames is shared with snapshots, and so is never modified in place.
-	exhaustedNames []NameDigest
-}
-
-func (table channelTable) cloneTable() channelTable {
-	return channelTable{slices.Clone(table.channels), table.exhaustedNames}
-}
-
-func (table channelTable) findChannel(name string) int {
-	return slices.IndexFunc(table.channels, func(channel Channel) bool { return channel.hasName(name) })
-}
-
-// findNamedChannel returns the zero Channel, which is exhausted, for a name in exhaustedNames.
-func (table channelTable) findNamedChannel(name string) (found Channel, exists bool) {
-	if index := table.findChannel(name); index >= 0 {
-		return table.channels[index], true
-	}
-	return Channel{}, findName(table.exhaustedNames, name) >= 0
-}
-
 // getNameSalt returns the salt of a recent digest, so that findName stays cheap, or a new one.
-func (outbox *Outbox) getNameSalt() (salt [16]byte) {
-	for _, channel := range slices.Backward(outbox.channels) {
+func (store *Store[E]) getNameSalt() (salt [16]byte) {
+	for _, channel := range slices.Backward(store.Channels.channels) {
 		if channel.NameDigest.Salt != salt {
 			return channel.NameDigest.Salt
 		}
 	}
-	for _, digest := range slices.Backward(outbox.exhaustedNames) {
+	for _, digest := range slices.Backward(store.Channels.exhaustedNames) {
 		if digest.Salt != salt {
 			return digest.Salt
 		}
 	}
-	_, _ = outbox.Random.Read(salt[:]) // Source.Read never fails
+	_, _ = store.random.Read(salt[:]) // Source.Read never fails
 	return salt
 }
 
 // getNameDigest returns the digest that channel has or will get.
-func (outbox *Outbox) getNameDigest(channel Channel) NameDigest {
+func (store *Store[E]) getNameDigest(channel Channel) NameDigest {
 	if channel.NameDigest != (NameDigest{}) {
 		return channel.NameDigest
 	}
 	if isEncryptedName(channel.Name) {
 		return computeNameDigest([16]byte{}, channel.Name)
 	}
-	return computeNameDigest(outbox.getNameSalt(), channel.Name)
+	return computeNameDigest(store.getNameSalt(), channel.Name)
 }
 
 // findEvictableChannel returns the index of the oldest exhausted channel without a record, or -1. The closure
 // of an evicted name could not find its records.
-func (outbox *Outbox) findEvictableChannel() int {
-	recordedTags := outbox.listRecordedTags()
-	return slices.IndexFunc(outbox.channels, func(channel Channel) bool { return outbox.isExhausted(channel) && !recordedTags[channel.Tag] })
+func (store *Store[E]) findEvictableChannel() int {
+	recordedTags := store.listTags(func(*Entry) bool { return true })
+	return slices.IndexFunc(store.Channels.channels, func(channel Channel) bool {
+		_, isExhausted := store.findEndCause(channel)
+		return isExhausted && !recordedTags[channel.Tag]
+	})
 }
 
-// checkChannelCount returns an error unless saveChannel has room for another channel.
-func (outbox *Outbox) checkChannelCount() error {
+// CheckChannelCount returns an error unless SaveChannel has room for another channel.
+func (store *Store[E]) CheckChannelCount() error {
 	switch {
-	case len(outbox.channels) < MaxChannelCount:
+	case len(store.Channels.channels) < MaxChannelCount:
 		return nil
-	case len(outbox.exhaustedNames) >= maxExhaustedNameCount:
+	case len(store.Channels.exhaustedNames) >= maxExhaustedNameCount:
 		return fmt.Errorf("%w: this node already has %d channel names; close exhausted channels",
 			ErrInvalidSubmission, MaxChannelCount+maxExhaustedNameCount)
-	case outbox.findEvictableChannel() < 0:
+	case store.findEvictableChannel() < 0:
 		return fmt.Errorf("%w: this node already has %d channels that are open or have recent broadcasts; close some", ErrInvalidSubmission, MaxChannelCount)
 	}
 	return nil
 }
 
-// evictChannel reduces a channel to an entry of exhaustedNames. It follows checkChannelCount.
-func (outbox *Outbox) evictChannel() {
-	index := outbox.findEvictableChannel()
-	outbox.exhaustedNames = append(slices.Clip(outbox.exhaustedNames), outbox.getNameDigest(outbox.channels[index]))
-	outbox.channels = slices.Delete(outbox.channels, index, index+1)
+// evictChannel reduces a channel to an entry of exhaustedNames. It follows CheckChannelCount.
+func (store *Store[E]) evictChannel() {
+	index := store.findEvictableChannel()
+	store.Channels.exhaustedNames = append(slices.Clip(store.Channels.exhaustedNames), store.getNameDigest(store.Channels.channels[index]))
+	store.Channels.channels = slices.Delete(store.Channels.channels, index, index+1)
+}
+
+// SaveChannel stages a channel's state after a submission. A failed write undoes that.
+func (store *Store[E]) SaveChannel(channel Channel) {
+	if index := store.Channels.findChannel(channel.Name); index >= 0 {
+		store.Channels.channels[index] = channel
+		return
+	}
+	if len(store.Channels.channels) >= MaxChannelCount {
+		store.evictChannel()
+	}
+	store.Channels.channels = append(store.Channels.channels, channel)
+}
+
+// eraseExhaustedChannels drops the key of each exhausted channel, and its tag once none
+// of its broadcasts has a record.
+func (store *Store[E]) eraseExhaustedChannels() {
+	recordedTags := store.listTags(func(*Entry) bool { return true })
+	for index := range store.Channels.channels {
+		channel := &store.Channels.channels[index]
+		cause, isExhausted := store.findEndCause(*channel)
+		if !isExhausted {
+			continue
+		}
+		channel.EraseKey(cause)
+		channel.Listed, channel.Last = ChannelListing{}, message.Reference{Sequence: channel.Last.Sequence}
+		channel.NameDigest = store.getNameDigest(*channel)
+		if !recordedTags[channel.Tag] {
+			channel.Tag = message.Tag{}
+		}
+	}
 }

@@ -68,46 +68,31 @@ func (c receiptCipher) openReceipt(sealed SealedReceipt, current Receipt) (Recei
 	}
 	var opened receiptPlaintext
 	_, err = binary.Decode(plaintext, binary.BigEndian, &opened)
-	return Receipt{opened.ID, opened.Tag, opened.Sequence, int(opened.Remaining), current.State, current.HasSpread, current.WasSkipped, current.Owner}, err
+	current.ID, current.Tag, current.Sequence, current.Remaining = opened.ID, opened.Tag, opened.Sequence, int(opened.Remaining)
+	return current, err
 }
 
-// findSealedReceipt returns the receipt with this label and its broadcast's state.
-func (outbox *Outbox) findSealedReceipt(label [16]byte) (sealed SealedReceipt, current Receipt, exists bool) {
-	if index := slices.IndexFunc(outbox.entries, func(e *entry) bool { return e.Sealed.Label == label }); index >= 0 {
-		return outbox.entries[index].Sealed, outbox.getReportedReceipt(outbox.entries[index]), true
+// FindRepeat returns the receipt of the earlier submission with the idempotency key of submission. getReceipt reports an entry.
+func (store *Store[E]) FindRepeat(submission Submission, getReceipt func(E) Receipt) (receipt Receipt, exists bool, err error) {
+	if submission.IdempotencyKey == "" {
+		return Receipt{}, false, nil
 	}
-	if index := slices.IndexFunc(outbox.restoredSealed, func(s SealedReceipt) bool { return s.Label == label }); index >= 0 {
-		return outbox.restoredSealed[index], Receipt{State: StateAccepted}, true
+	opener := newReceiptCipher(submission)
+	if index := slices.IndexFunc(store.entries, func(e E) bool { return e.getEntry().Sealed.Label == opener.label }); index >= 0 {
+		receipt, err = opener.openReceipt(store.entries[index].getEntry().Sealed, getReceipt(store.entries[index]))
+		return receipt, true, err
 	}
-	return SealedReceipt{}, Receipt{}, false
+	if index := slices.IndexFunc(store.restoredSealed, func(s SealedReceipt) bool { return s.Label == opener.label }); index >= 0 {
+		receipt, err = opener.openReceipt(store.restoredSealed[index], Receipt{State: StateAccepted})
+		return receipt, true, err
+	}
+	return Receipt{}, false, nil
 }
 
-// Conceal returns the snapshot to store in place of this one. Of each accepted
-// broadcast for which isReported or IsChannelClosed holds, it keeps only the SealedReceipt.
-func (snapshot Snapshot) Conceal(isReported func(message.ID) bool) *Snapshot {
-	var sealed []SealedReceipt
-	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(record Record) bool {
-		isConcealed := record.Receipt.State == StateAccepted && (record.IsChannelClosed || isReported(record.Receipt.ID))
-		if isConcealed && record.Sealed != (SealedReceipt{}) {
-			sealed = append(sealed, record.Sealed)
-		}
-		return isConcealed
-	})
-	snapshot.eraseUnrecordedTags()
-	snapshot.Sealed = append(sealed, snapshot.Sealed...)
-	return &snapshot
-}
-
-// eraseUnrecordedTags drops the tag of each exhausted channel that no Record has.
-func (snapshot *Snapshot) eraseUnrecordedTags() {
-	recordedTags := make(map[message.Tag]bool, len(snapshot.Records))
-	for _, record := range snapshot.Records {
-		recordedTags[record.Receipt.Tag] = true
+// SealReceipt returns Record.Sealed for the receipt of submission.
+func (submission Submission) SealReceipt(random io.Reader, receipt Receipt) SealedReceipt {
+	if submission.IdempotencyKey == "" {
+		return SealedReceipt{}
 	}
-	snapshot.Channels = slices.Clone(snapshot.Channels)
-	for index, channel := range snapshot.Channels {
-		if !channel.hasKey() && !recordedTags[channel.Tag] {
-			snapshot.Channels[index].Tag = message.Tag{}
-		}
-	}
+	return newReceiptCipher(submission).sealReceipt(random, receipt)
 }

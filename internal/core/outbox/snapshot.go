@@ -4,173 +4,156 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
-// WriteInterval is the period, in network time, at which every node writes its outbox, whatever that holds. Others can time
-// a node's work, and can compute when a broadcast leaves or is accepted, so only a client's request may cause a further write.
-const WriteInterval = time.Second
-
-// writer tracks the one snapshot write that may be outstanding.
-type writer struct {
-	// isDue implies a write. isRequested becomes its Snapshot.IsRequested.
-	isDue, isRequested bool
-	outstanding        write
-	// intervalIndex counts the WriteIntervals up to the last Tick.
-	intervalIndex int64
-	// stored is what a failed write returns the channels to.
-	stored channelTable
-	// isCleanStopStored: the stored snapshot has IsFromCleanStop, so a restart would trust its Record.IsCancellable.
-	isCleanStopStored bool
-	// closures await the next write.
-	closures      []stagedClosure
-	lastClosureID ClosureID
+// Snapshot is the whole durable state of an outbox. The driver replaces the
+// stored snapshot atomically, so that no erased record remains in any file.
+type Snapshot struct {
+	Channels []Channel
+	// CurrentUntil is when the node was last ready. It is 0 in the first file version. Like
+	// Epoch and ScannedEnd, it is also 0 if no channel is open and nothing is pending.
+	CurrentUntil clock.Network
+	// Epoch is the one to which all positions refer.
+	Epoch chain.EpochID
+	// ScannedEnd: no earlier position lists a broadcast of an open channel that the snapshot lacks.
+	ScannedEnd chain.Position
+	// Records are in submission order.
+	Records []Record
+	// Sealed are the receipts of accepted broadcasts that have no Record, newest
+	// first and mixed with padding.
+	Sealed []SealedReceipt
+	// Outages and ShortOutages are those that an open anonymous channel may yet be charged for, oldest first.
+	Outages, ShortOutages []Outage
+	// HoldInterval is zero in a small network.
+	HoldInterval HoldInterval
+	// ExhaustedNames are those of exhausted channels for which Channels has no room.
+	ExhaustedNames []NameDigest
+	// IsRequested: a client or a stop has caused this write, so its size and duration may depend on its content. It is not stored.
+	IsRequested bool
+	// IsRestored is set by the driver if a later snapshot may have been stored.
+	IsRestored bool
+	// IsFromCleanStop is set by the driver if no client has seen the accepted Records.
+	IsFromCleanStop bool
+	// AmendedIDs is set by the driver, and has Submission.AmendedIDs of the pending Records.
+	AmendedIDs map[message.ID][]message.ID
+	// Runs is set by the driver. It covers the last AcceptedReceiptLifetime of uptime, oldest first.
+	Runs []Run
 }
 
-// write is a snapshot, with the changes that are reported once it is stored. It is zero if none is outstanding.
-type write struct {
-	snapshot  *Snapshot
-	startedAt clock.Local
-	channelTable
-	storing, final []*entry
-	closures       []stagedClosure
+// Run is one process of the node. In a Snapshot, Uptime is that at the process's last write.
+type Run struct {
+	ID     uint64
+	Uptime time.Duration
 }
 
-// RequestWrite makes a write due before the next scheduled one. Only a client's request may cause that.
-func (outbox *Outbox) RequestWrite() { outbox.writer.isDue, outbox.writer.isRequested = true, true }
+// SearchResult is what the chain has shown of a pending broadcast.
+type SearchResult uint8
 
-// RequestLastWrite precedes a stop. It leaves out the acceptances that are not stored yet, because the floor may pass them before the next start.
-func (outbox *Outbox) RequestLastWrite() {
-	outbox.undoAcceptances()
-	outbox.RequestWrite()
+// The values of SearchResult, which are stored.
+const (
+	// SearchOpen: no position before Search.Position lists it.
+	SearchOpen SearchResult = iota
+	// SearchListed: Search.Position lists it.
+	SearchListed
+	// SearchGapBeforeSending is SearchOpen, except for unreadable positions from while Renewal.IsUnsent held.
+	SearchGapBeforeSending
+	// SearchGapAfterSending is SearchOpen, except for unreadable positions that may well list it.
+	SearchGapAfterSending
+)
+
+// Search is the progress of the search for a broadcast's listing.
+type Search struct {
+	Result   SearchResult
+	Position chain.Position
+	// Start is the first position that can list the broadcast. It is 0 before file version 8.
+	Start chain.Position
 }
 
-// scheduleWrite makes a write due at the start of each WriteInterval. All nodes share its phase, which the report of an outcome shows.
-func (w *writer) scheduleWrite(now clock.Network) {
-	index := int64(now.Sub(0) / WriteInterval)
-	w.isDue, w.intervalIndex = w.isDue || index != w.intervalIndex, index
+// Record is the durable state of one broadcast.
+type Record struct {
+	// Receipt.State is neither storing nor refused.
+	Receipt Receipt
+	// Message is nil unless the broadcast is pending.
+	Message *message.Message
+	// SubmittedAt is 0 unless the broadcast is pending, and in the first file version.
+	SubmittedAt clock.Network
+	// Search is zero unless the broadcast is pending.
+	Search Search
+	// Sealed is zero if the submission had no idempotency key.
+	Sealed SealedReceipt
+	// IsPublic and IsUnlimited are those of the channel, which the broadcast can outlast.
+	IsPublic, IsUnlimited bool
+	// Renewal is zero unless the broadcast is pending and its Message is renewable.
+	Renewal Renewal
+	// IsWithheld: another burst would probably name the sender. It fails unless an earlier one has arrived.
+	IsWithheld bool
+	// ArrivalCount is the expected number of its tag's trees that have reached a leaf while it had its Message.
+	// It includes the rest of the present burst, and the trees that it has shared.
+	ArrivalCount float64
+	// IsChannelClosed: the channel is closed, so a final broadcast keeps no ID or tag on disk.
+	IsChannelClosed bool
+	// IsLinked and IsSigned are those of the Submission, while the broadcast is pending.
+	IsLinked, IsSigned bool
+	// IsCancellable: the broadcast is pending, and no burst of it has ever started.
+	IsCancellable bool
+	// AwaitsWrite: no burst starts while the stored record has this flag, so IsCancellable holds after a crash too.
+	AwaitsWrite bool
 }
 
-// TakeWrite returns the snapshot to store, or nil if none is due. Call it after every event.
-func (outbox *Outbox) TakeWrite(now clock.Local) *Snapshot {
-	w := &outbox.writer
-	if !w.isDue || w.outstanding.snapshot != nil {
-		return nil
-	}
-	outbox.eraseExhaustedChannels()
-	snapshot := &Snapshot{
-		Channels: outbox.listDurableChannels(), Records: outbox.listDurableRecords(), Sealed: outbox.restoredSealed, ExhaustedNames: outbox.exhaustedNames,
-		Outages: outbox.selectDurableOutages(outbox.uptime.outages), ShortOutages: outbox.selectDurableOutages(outbox.uptime.shortOutages),
-		HoldInterval: outbox.holdInterval, IsRequested: w.isRequested,
-	}
-	if !outbox.isIdle() { // Otherwise these would show when the last broadcast was accepted.
-		snapshot.CurrentUntil, snapshot.Epoch, snapshot.ScannedEnd = outbox.uptime.currentUntil, outbox.scanner.epoch, outbox.scanner.channelsScannedEnd
-	}
-	w.outstanding, w.closures = write{snapshot: snapshot, startedAt: now, channelTable: outbox.cloneTable(), closures: w.closures}, nil
-	for _, included := range outbox.entries {
-		if included.isStoring() {
-			w.outstanding.storing = append(w.outstanding.storing, included)
-		} else if included.isOutcomeUnstored {
-			w.outstanding.final = append(w.outstanding.final, included)
-		}
-	}
-	w.isDue, w.isRequested = false, false
-	return snapshot
+// Renewal is what the renewal of a message needs.
+type Renewal struct {
+	Key message.ChannelKey
+	// FirstHour is the hour of the first version that may have left.
+	FirstHour message.Hour
+	// IsUnsent: no cell with the message has left, as far as this node knows.
+	IsUnsent bool
 }
 
-// listDurableRecords returns Snapshot.Records.
-func (outbox *Outbox) listDurableRecords() []Record {
-	records, pendingTags, isWaiting := make([]Record, 0, len(outbox.entries)), outbox.listPendingTags(), outbox.listLongWaits()
-	for _, included := range outbox.entries {
-		record := included.Record
-		record.AwaitsWrite = record.IsCancellable && isWaiting[included]
-		included.AwaitsWrite = included.AwaitsWrite || record.AwaitsWrite // The write may succeed at any moment.
-		record.IsChannelClosed = record.IsChannelClosed || included.closureID != 0
-		switch {
-		case included.isStoring():
-			record.Receipt.State = StatePending
-		case record.Receipt.State != StateFailed && record.Receipt.State != StateListed || !record.IsChannelClosed || pendingTags[record.Receipt.Tag]:
-		case record.Sealed == SealedReceipt{}:
-			continue
-		default:
-			// A sealed receipt without a record would mean accepted, so a record with a random ID and tag remains.
-			record = Record{Receipt: Receipt{State: record.Receipt.State}, Sealed: record.Sealed}
-			_, _ = outbox.Random.Read(record.Receipt.ID[:]) // Source.Read never fails
-			_, _ = outbox.Random.Read(record.Receipt.Tag[:])
-		}
-		records = append(records, record)
-	}
-	return records
+// Outage is an interval in which the node could not take a submission.
+type Outage struct {
+	From, Until clock.Network
 }
 
-// HandleWritten ends the outstanding write. If it failed, every broadcast that is
-// not durable is refused, including later ones, which may be its successors.
-// Every closure that is not durable is undone, unless the write had new broadcasts, without which it may succeed.
-func (outbox *Outbox) HandleWritten(now clock.Local, isStored bool) {
-	w := &outbox.writer
-	if w.outstanding.snapshot == nil {
-		return
-	}
-	if now.Sub(w.outstanding.startedAt) > MinVisibleOutage {
-		outbox.recordStall()
-	}
-	if isStored {
-		w.stored, w.isCleanStopStored = w.outstanding.channelTable, false
-		outbox.confirmRenewals(w.outstanding.snapshot)
-		for _, record := range w.outstanding.snapshot.Records {
-			if stored := outbox.entriesByID[record.Receipt.ID]; stored != nil && !record.AwaitsWrite {
-				stored.AwaitsWrite = false
-			}
-		}
-		for _, stored := range w.outstanding.storing {
-			stored.Receipt.State = StatePending
-			outbox.receipts = append(outbox.receipts, stored.Receipt)
-		}
-		if slices.ContainsFunc(w.outstanding.final, func(stored *entry) bool { return outbox.isAcceptanceOutdated(now, stored) }) {
-			outbox.undoAcceptances()
-		}
-		for _, stored := range w.outstanding.final {
-			if !stored.isOutcomeUnstored {
-				continue
-			}
-			stored.isOutcomeUnstored, stored.beforeAcceptance = false, nil
-			stored.forgetAt = now.Add(getReceiptLifetime(stored.Receipt.State))
-			outbox.receipts = append(outbox.receipts, stored.Receipt)
-		}
-	} else {
-		outbox.channelTable = w.stored.cloneTable()
-		outbox.deleteEntries(func(candidate *entry) bool {
-			if !candidate.isStoring() {
-				return false
-			}
-			candidate.Receipt.State = StateRefused
-			outbox.receipts = append(outbox.receipts, candidate.Receipt)
-			return true
-		})
-		// A write without new records may use the disk's reserve, so refusals must not postpone it.
-		closures := append(w.outstanding.closures, w.closures...)
-		if w.outstanding.closures, w.closures = nil, nil; len(w.outstanding.storing) > 0 {
-			outbox.restageClosures(closures)
-			outbox.RequestWrite()
-		} else {
-			outbox.undoAcceptances()
-			w.outstanding.closures = closures
-		}
-	}
-	for _, closure := range w.outstanding.closures {
-		outbox.endClosure(closure, isStored)
-	}
-	w.outstanding = write{}
+// GetDuration returns the length of the interval.
+func (outage Outage) GetDuration() time.Duration { return outage.Until.Sub(outage.From) }
+
+// HoldInterval is the interval within which holds end. Only time in which the node is ready consumes
+// it. It depends on neither the outbox's content nor the drawn hold, so the stored value shows no sender.
+type HoldInterval struct {
+	From, Until clock.Network
+	// IsSuspended: the node has not been ready since From.
+	IsSuspended bool
 }
 
-// listPendingTags returns the tags of the broadcasts that are not final.
-func (outbox *Outbox) listPendingTags() map[message.Tag]bool {
-	tags := map[message.Tag]bool{}
-	for _, candidate := range outbox.entries {
-		if !candidate.isFinal() {
-			tags[candidate.Receipt.Tag] = true
+// Conceal returns the snapshot to store in place of this one. Of each accepted
+// broadcast for which isReported or IsChannelClosed holds, it keeps only the SealedReceipt.
+func (snapshot Snapshot) Conceal(isReported func(message.ID) bool) *Snapshot {
+	var sealed []SealedReceipt
+	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(record Record) bool {
+		isConcealed := record.Receipt.State == StateAccepted && (record.IsChannelClosed || isReported(record.Receipt.ID))
+		if isConcealed && record.Sealed != (SealedReceipt{}) {
+			sealed = append(sealed, record.Sealed)
+		}
+		return isConcealed
+	})
+	snapshot.eraseUnrecordedTags()
+	snapshot.Sealed = append(sealed, snapshot.Sealed...)
+	return &snapshot
+}
+
+// eraseUnrecordedTags drops the tag of each exhausted channel that no Record has.
+func (snapshot *Snapshot) eraseUnrecordedTags() {
+	recordedTags := make(map[message.Tag]bool, len(snapshot.Records))
+	for _, record := range snapshot.Records {
+		recordedTags[record.Receipt.Tag] = true
+	}
+	snapshot.Channels = slices.Clone(snapshot.Channels)
+	for index, channel := range snapshot.Channels {
+		if !channel.HasKey() && !recordedTags[channel.Tag] {
+			snapshot.Channels[index].Tag = message.Tag{}
 		}
 	}
-	return tags
 }

@@ -30,7 +30,7 @@ type Backend interface {
 	GetReceipt(ctx context.Context, id message.ID) (receipt outbox.Receipt, exists bool, err error)
 	// CancelBroadcast returns once the cancellation is durable.
 	CancelBroadcast(ctx context.Context, id message.ID) (outbox.Receipt, error)
-	// CancelWithDependents is CancelBroadcast for outbox.Outbox.CancelWithDependents. It returns the successors with an error too.
+	// CancelWithDependents is CancelBroadcast for sender.Sender.CancelWithDependents. It returns the successors with an error too.
 	CancelWithDependents(ctx context.Context, id message.ID) (outbox.Receipt, []outbox.Successor, error)
 	// GetConversationLog returns the node's index of replies and amendments.
 	GetConversationLog() *conversation.Log

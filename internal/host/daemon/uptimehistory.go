@@ -7,7 +7,6 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/node"
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 )
@@ -60,7 +59,7 @@ func (history uptimeHistory) findWarning(now clock.Network, members *roster.Rost
 		return warning, false
 	}
 	history, warning.Code = history.extend(now), client.WarningUptimeTooLow
-	switch total, minOnline := float64(history.Online+history.Offline), outbox.ComputeReturnSpread(members); {
+	switch total, minOnline := float64(history.Online+history.Offline), members.ComputeReturnSpread(); {
 	case float64(history.Online) < minOnlineShare*total:
 		warning.Message = fmt.Sprintf("this desk was online for only %d%% of the last days, so the times at which it runs can reveal it as a sender; "+
 			"keep it running day and night", int(100*float64(history.Online)/total))

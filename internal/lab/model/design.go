@@ -3,7 +3,6 @@ package model
 import (
 	"math"
 
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/leak"
 	"treecast/internal/format/roster"
 )
@@ -162,7 +161,7 @@ func (design Design) computeCovertSuccess() float64 {
 func (design Design) getBurstSize(failedBurstCount int, traffic Traffic, adversaryDrops bool) int {
 	parameters, hopSuccess := design.Parameters, design.Network.getHopSuccess(adversaryDrops)
 	if parameters.MergeLayer == 0 {
-		return outbox.ComputeBurstSize(parameters, hopSuccess)
+		return parameters.ComputeBurstSize(hopSuccess)
 	}
 	size := min(max(failedBurstCount, 1), int(parameters.MaxBurstSize))
 	if traffic == TrafficChannel || traffic == TrafficConversation {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 )
@@ -55,7 +54,7 @@ const (
 // addRenewal takes a renewed message to have waited, as if no cover had that form. Its sender has returned within
 // the longest deferral, from an outage in which a signed hour has passed, and has run since for a uniform time.
 func (a *analysis) addRenewal(total scores, sent *broadcast) {
-	earliest := a.GetRound(a.GetRoundStart(sent.firstRound).Add(-outbox.ComputeDeferralSpread(a.Roster) - renewalDelay))
+	earliest := a.GetRound(a.GetRoundStart(sent.firstRound).Add(-a.Roster.ComputeDeferralSpread() - renewalDelay))
 	for _, peer := range a.suspects {
 		likelihood, lastSeen := 0.0, uint64(0)
 		for _, round := range a.Rounds {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"treecast/internal/core/outbox"
 	"treecast/internal/format/roster"
 )
 
@@ -64,7 +63,7 @@ func (a *analysis) computeReturnDensity(down absence, release uint64) float64 {
 	// A starting node awaits the longest tree of its earlier process, and then the retry delay.
 	minDelay := a.GetMaxTreeDuration() + roster.ToDuration(a.Roster.Parameters.RetryDelayMs)
 	wait := a.GetRoundStart(release).Sub(a.GetRoundStart(down.returnRound)) - minDelay
-	maxWait := outbox.ComputeDeferralSpread(a.Roster) + renewalDelay
+	maxWait := a.Roster.ComputeDeferralSpread() + renewalDelay
 	if down.returnRound == 0 || wait < 0 || wait > maxWait {
 		return 0
 	}

@@ -1,9 +1,0 @@
-package outbox_test
-
-import (
-	"testing"
-
-	"treecast/internal/testutil/priority"
-)
-
-func TestMain(m *testing.M) { priority.RunLowest(m) }

@@ -1,0 +1,55 @@
+package sender_test
+
+import (
+	"testing"
+	"time"
+
+	"treecast/internal/core/follower"
+	"treecast/internal/core/outbox"
+	"treecast/internal/core/sender"
+	"treecast/internal/format/chain"
+)
+
+func TestAcceptanceAwaitsItsMomentWhileTheTimeIsUnconfirmed(t *testing.T) {
+	for _, conditions := range []sender.Conditions{{NotReadyReason: "the clock is unsynchronized"}, {IsTimeUnconfirmed: true}} {
+		for _, f := range []*fixture{newFixture(t), newAnonymousFixture(t)} {
+			sent := f.submitAndReturn("")
+			f.confirmSpread()
+			f.SetConditions(conditions)
+			// The node's time is ahead by the delay after which all other nodes accept.
+			now, elapsed := f.getTime(), time.Duration(0)
+			now.Network = now.Network.Add(follower.EffectDelay)
+			for receipt, _ := f.GetReceipt(sent.ID()); receipt.State == outbox.StatePending && elapsed < time.Minute; receipt, _ = f.GetReceipt(sent.ID()) {
+				now.Local, now.Network, elapsed = now.Local.Add(time.Second/2), now.Network.Add(time.Second/2), elapsed+time.Second/2
+				if f.Tick(now); f.TakeWrite(now.Local) != nil {
+					f.HandleWritten(now.Local, true)
+				}
+			}
+			if f.assertState(sent, outbox.StateAccepted); elapsed < follower.EffectDelay {
+				t.Errorf("with %+v, the broadcast is accepted %v after its replication; expected 2 s or more", conditions, elapsed)
+			}
+		}
+	}
+}
+
+func TestFloorOfAnEarlierEpochDecidesNoBroadcast(t *testing.T) {
+	f := newFixture(t)
+	f.signCheckpoint(f.signForeignMessage())
+	earlier := f.directory
+	f.signEpoch(chain.Header{})
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	sent := f.submitAndReturn("")
+	f.publishCheckpoint(sent)
+	f.runUntil(20)
+	f.RequestWrite()
+	f.store()
+	// A crash loses the log's record of the new epoch, and the replaced directories still sign.
+	f.directory = earlier
+	f.restore(f.stored, sent)
+	f.skipHistory()
+	for f.round < 60 {
+		f.fetchCheckpoints(f.signReplication())
+		f.runUntil(f.round + 1)
+	}
+	f.assertState(sent, outbox.StatePending)
+}

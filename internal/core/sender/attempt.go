@@ -1,0 +1,156 @@
+package sender
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"treecast/internal/core/relay"
+	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
+	"treecast/internal/format/onion"
+)
+
+// After starvationTimeout, bursts start at the floor of the admission probability or
+// above. Traffic that ignores admission can keep the probability below it for ever.
+const starvationTimeout = 2 * time.Minute
+
+// TakeAttempt returns what the tree of offer carries.
+func (sender *Sender) TakeAttempt(offer relay.Offer) relay.Content {
+	sent := sender.selectBurst(offer)
+	if sent == nil {
+		return relay.Content{}
+	}
+	sent.burst.lastTurn = offer.Turn
+	sent.burst.sentCount++
+	if sent.burst.sentCount == sent.burst.size {
+		sent.phase = phaseWaiting
+	}
+	content := relay.Content{Message: sent.getContent()}
+	for _, later := range sent.sharers {
+		if !later.IsFinal() {
+			content.Successors = append(content.Successors, later.getContent())
+			later.scheduleDecision(offer.ReleaseAt)
+		}
+	}
+	sent.scheduleDecision(offer.ReleaseAt)
+	if sent.drawSkip() {
+		sent.wasSkipped = true
+		return relay.Content{}
+	}
+	sender.account.chargeAttempt(sent, offer)
+	return content
+}
+
+// drawSkip reports whether cover takes the place of the first attempt of t, which then continues as after a lost one.
+func (t *tip) drawSkip() bool {
+	share := t.Roster.GetChannelBudget().SkipShare
+	return t.burstCount == 1 && share > 0 && t.isAnonymous() && t.random.Float64() < share
+}
+
+// selectBurst returns the tip that the tree of offer carries, or nil.
+func (sender *Sender) selectBurst(offer relay.Offer) *tip {
+	running := sender.findRunningBurst(offer)
+	// With a merge, a new burst takes turns from those that have begun. Those are neither retried nor
+	// accepted before their last tree, so it must not starve them. Plain trees would show each missed turn.
+	if running != nil && (!sender.hasMerge() || offer.Turn-running.burst.lastTurn > uint64(running.burst.size)) {
+		return running
+	}
+	return cmp.Or(sender.startDueBurst(offer), running)
+}
+
+// findRunningBurst returns the burst that has waited longest for a tree, or nil.
+func (sender *Sender) findRunningBurst(offer relay.Offer) (running *tip) {
+	for _, e := range sender.store.List() {
+		if e.phase == phaseSending && e.burst.lastTurn != offer.Turn && e.fitsOffer(offer) && (running == nil || e.burst.lastTurn < running.burst.lastTurn) {
+			running = e
+		}
+	}
+	return running
+}
+
+// startDueBurst starts the oldest due burst that fits offer, and returns its tip or nil.
+func (sender *Sender) startDueBurst(offer relay.Offer) *tip {
+	draw := sender.random.Float64()
+	index := slices.IndexFunc(sender.store.List(), func(e *tip) bool {
+		return e.prepareDueBurst(draw) && e.fitsOffer(offer)
+	})
+	if index < 0 || !sender.conditions.isReady() {
+		return nil
+	}
+	started := sender.store.List()[index]
+	started.startBurst(started.getBurstSize())
+	if sender.hasMerge() {
+		started.sharers = sender.startSuccessors(started, sender.store.List()[index+1:], draw)
+	}
+	started.networkTipCount = sender.Inbox.CountFirstMessages()
+	started.countArrivals()
+	return started
+}
+
+func (t *tip) prepareDueBurst(draw float64) bool {
+	return !t.IsPublic && t.isSendable() && t.isBurstAdmitted(draw) && t.prepareToken()
+}
+
+// startBurst begins a burst of attemptCount trees. One that needs no tree of its own has an attemptCount of 0.
+func (t *tip) startBurst(attemptCount int) {
+	t.phase = phaseSending
+	if attemptCount == 0 {
+		t.phase = phaseWaiting
+	}
+	t.burst, t.burstCount = burst{size: attemptCount}, t.burstCount+1
+	t.burstStartedAt, t.sharers, t.IsCancellable = t.tickedAt, nil, false
+	share := computeSeriesShare(t.Roster.Parameters, max(attemptCount, 1))
+	t.seriesCount += share
+	if !t.conditions.IsBeyondFaultBound {
+		t.recoveredSeriesCount += share
+	}
+}
+
+// startSuccessors returns the due candidates that share the trees of first, and starts their
+// bursts. Their tag or their times link them to it already.
+func (sender *Sender) startSuccessors(first *tip, candidates []*tip, draw float64) (sharers []*tip) {
+	contents := []*message.Message{first.getContent()}
+	isPacked := first.isLinkable && sender.isLinkedByTime(func(e *tip) bool { return e != first && !e.isQueued() })
+	for _, later := range candidates {
+		isLinked := later.Receipt.Tag == first.Receipt.Tag || isPacked && later.isLinkable
+		if !isLinked || !later.prepareDueBurst(draw) && !later.prepareOrphan() {
+			continue
+		}
+		if contents = append(contents, later.getContent()); !onion.FitsInCell(contents) {
+			break
+		}
+		if later.phase == phaseDue {
+			later.carrierID = first.Receipt.ID
+			later.startBurst(0)
+		}
+		sharers = append(sharers, later)
+	}
+	return sharers
+}
+
+// prepareOrphan reports whether t was set aside as an orphan, and can share a tree of an earlier broadcast of its
+// channel. That needs no tree, and so is no repeat. Repeats would spend the channel's maxArrivalCount.
+func (t *tip) prepareOrphan() bool {
+	return t.phase == phaseDropped && t.rejection.reason == chain.ReasonOrphan && t.tickedAt >= t.repeatAt && !t.isHeld() &&
+		t.canSend() && !t.IsRenewalUnstored() && !t.needsRenewal() && t.prepareToken()
+}
+
+// isBurstAdmitted applies what the admission probability has lost since t was
+// admitted. Applying all of it again would queue every broadcast of a steady overload.
+// All broadcasts share a tree's uniform draw, so more of them start no more bursts.
+func (t *tip) isBurstAdmitted(draw float64) bool {
+	isStarved := t.readyAt.Network.Sub(t.SubmittedAt) > starvationTimeout
+	probability := t.conditions.AdmissionProbability / cmp.Or(t.admissionProbability, 1)
+	if t.burstCount > 0 {
+		probability /= max(t.conditions.RetrySpread, 1)
+	}
+	return isStarved && draw < t.conditions.FloorProbability || draw < probability
+}
+
+// scheduleDecision fixes the next decision relative to the node's own schedule.
+func (t *tip) scheduleDecision(releaseAt clock.Local) {
+	t.decideAt = releaseAt.Add(computeRetryDelay(t.Roster.Parameters, t.seriesCount))
+	t.recoveredDecideAt = releaseAt.Add(computeRetryDelay(t.Roster.Parameters, t.recoveredSeriesCount))
+}

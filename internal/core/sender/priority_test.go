@@ -1,0 +1,9 @@
+package sender_test
+
+import (
+	"testing"
+
+	"treecast/internal/testutil/priority"
+)
+
+func TestMain(m *testing.M) { priority.RunLowest(m) }
