@@ -89,6 +89,8 @@ type Reply struct {
 	ReceivedAt time.Time `json:"received_at"`
 	ID         string    `json:"id"`
 	Kind       Kind      `json:"kind"`
+	// IsArchived: the node has backfilled it from the network's archive. ReceivedAt is then the time of its listing.
+	IsArchived bool `json:"archived,omitempty"`
 	// DeskName is the name that the operator has certified for the desk that has signed this question, or empty.
 	DeskName       string `json:"desk_name,omitempty"`
 	AcceptsAnswers bool   `json:"accepts_answers,omitempty"`

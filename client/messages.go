@@ -53,7 +53,7 @@ const (
 	GapRetention GapKind = "retention"
 	// GapUnreadable: an entry is damaged on the node's disk.
 	GapUnreadable GapKind = "unreadable"
-	// GapSkipped: the messages with Gap.IDs exceeded the node's download budget, and will not be delivered.
+	// GapSkipped: the messages with Gap.IDs exceeded the node's download budget, and will not be in its log.
 	GapSkipped GapKind = "skipped"
 )
 

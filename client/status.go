@@ -59,6 +59,9 @@ type Status struct {
 	// Download is zero unless the desk has a download budget.
 	Download DownloadStatus `json:"download,omitzero"`
 
+	// Backfill is zero while the desk is joining.
+	Backfill BackfillStatus `json:"backfill,omitzero"`
+
 	// EndCursor is the cursor after which only future deliveries follow.
 	EndCursor string `json:"end_cursor"`
 	// HistoryCursor is that of the last entry that a catch-up has delivered after a newer one, or empty.

@@ -49,6 +49,12 @@ func keepLongerHistory(overrides []Override, own, published roster.Parameters) [
 	if published.HistoryS > own.HistoryS {
 		overrides = replaceOverride(overrides, findOverride(values, "history_s"))
 	}
+	if published.ArchiveS > own.ArchiveS {
+		overrides = replaceOverride(overrides, findOverride(values, "archive_s"))
+	}
+	if published.ArchiveMiB > own.ArchiveMiB {
+		overrides = replaceOverride(overrides, findOverride(values, "archive_mib"))
+	}
 	if published.HistoryMiB > own.HistoryMiB {
 		overrides = replaceOverride(overrides, findOverride(values, "history_mib"))
 	}

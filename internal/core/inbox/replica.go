@@ -82,6 +82,11 @@ func (inbox *Inbox) appendReplica(entry *Entry) {
 	entry.body = nil
 }
 
+// GetRetainedFirst returns the position from which the log has, or will have, every message.
+func (inbox *Inbox) GetRetainedFirst() chain.Position {
+	return max(inbox.Chain.Head().Floor, inbox.getFirstRetained(), inbox.skips.end)
+}
+
 // getFirstRetained returns the position from which the log has all messages that are done.
 func (inbox *Inbox) getFirstRetained() (first chain.Position) {
 	start := inbox.Log.Start()

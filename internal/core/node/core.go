@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"treecast/internal/core/archive"
 	"treecast/internal/core/availability"
 	"treecast/internal/core/counter"
 	"treecast/internal/core/directory"
@@ -97,6 +98,9 @@ type Core interface {
 	PauseChain(now clock.Local)
 	// ReadIndexHash is that of directory.Directory.
 	ReadIndexHash(span chain.Range) (*chain.Hash, error)
+
+	// GetArchiveSource returns the node as its archive.Archiver sees it. A call of the result counts as an event without actions.
+	GetArchiveSource() archive.Source
 
 	// GetStatus describes the node's health.
 	GetStatus(now clock.Local) Status

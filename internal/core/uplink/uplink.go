@@ -45,6 +45,8 @@ const (
 	ClassControl Class = iota
 	ClassNewTips
 	ClassHistory
+	// ClassArchive leaves only while the uplink is idle.
+	ClassArchive
 	classCount
 )
 

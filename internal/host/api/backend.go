@@ -10,8 +10,10 @@ import (
 	"context"
 	"time"
 
+	"treecast/internal/core/archive"
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/host/conversation"
 )
@@ -40,6 +42,8 @@ type Backend interface {
 	CloseChannel(ctx context.Context, name string) (outbox.Closure, error)
 	// StoreUptime returns once every later process will find at least the present uptime in Status.EarlierRuns.
 	StoreUptime(ctx context.Context) error
+	// SearchArchive durably replaces the search of the network's archive, or ends it if query is empty.
+	SearchArchive(query string, since clock.Network) error
 	// GetStatus describes the node's health.
 	GetStatus(ctx context.Context) (Status, error)
 }
@@ -49,6 +53,8 @@ type Status struct {
 	node.Status
 	// NeedsConsent: Submit refuses an anonymous submission without AcceptsExposure.
 	NeedsConsent bool
+	// Archive may be nil.
+	Archive *archive.Status
 	// StoreError is the error of the latest write if that failed, and otherwise nil.
 	StoreError error
 	// ReadError is a recent failure to read the log, or nil.

@@ -60,6 +60,8 @@ func (backend *fakeBackend) CancelWithDependents(context.Context, message.ID) (o
 	return backend.receipt, nil, backend.err
 }
 
+func (*fakeBackend) SearchArchive(string, clock.Network) error { return nil }
+
 func (*fakeBackend) GetConversationLog() *conversation.Log { return nil }
 
 func (backend *fakeBackend) GetStatus(context.Context) (Status, error) {

@@ -245,6 +245,48 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Message"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backfill/messages:
+    get:
+      operationId: readBackfill
+      summary: Read the backfilled matches of the watches, and the backfilled amendments
+      parameters:
+        - $ref: "#/components/parameters/BackfillAfter"
+        - {name: all_amendments, in: query, schema: {type: boolean}, description: As in a stream.}
+        - $ref: "#/components/parameters/Match"
+        - $ref: "#/components/parameters/Text"
+        - $ref: "#/components/parameters/Tag"
+        - $ref: "#/components/parameters/Watch"
+        - $ref: "#/components/parameters/WholeWords"
+        - $ref: "#/components/parameters/Exclude"
+        - $ref: "#/components/parameters/Fingerprints"
+      responses:
+        "200": {$ref: "#/components/responses/BackfillPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backfill/search:
+    get:
+      operationId: readArchiveResults
+      summary: Read the matches that the search of the network's archive has found so far
+      parameters:
+        - $ref: "#/components/parameters/BackfillAfter"
+      responses:
+        "200": {$ref: "#/components/responses/BackfillPage"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: searchArchive
+      summary: Replace the search of the network's archive, and erase its results
+      parameters:
+        - {name: match, in: query, required: true, schema: {type: string}, description: "The query, as in a search. It does not leave the node."}
+        - $ref: "#/components/parameters/WholeWords"
+        - {name: since, in: query, required: true, schema: {type: string, format: date-time}, description: The node downloads every tip from this time on that its log lacks.}
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endArchiveSearch
+      summary: Stop that search, and erase it and its results
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pins:
     get:
       operationId: listPins
@@ -483,6 +525,7 @@ components:
     loginCode: {type: http, scheme: bearer, description: An unused login code.}
   parameters:
     After: {name: after, in: query, schema: {type: string}, description: The cursor to start after. By default the start of the log.}
+    BackfillAfter: {name: after, in: query, schema: {type: string}, description: "A cursor from this endpoint, or end to get only the cursor of the end. By default the first entry."}
     Match: {name: match, in: query, schema: {type: string}, description: 'Only messages that match this query of words, "phrases", lang:CODE, OR, NOT and parentheses. Up to 1,024 bytes and 64 terms.'}
     Text: {name: text, in: query, schema: {type: string}, description: Only messages that contain each of these words. No character is an operator.}
     Tag: {name: tag, in: query, schema: {type: string, pattern: "^([0-9a-f]{32}){1,2}$"}, description: "Only this channel: its tag, or the first half of it."}
@@ -493,6 +536,18 @@ components:
     MessageID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
     WatchName: {name: name, in: path, required: true, schema: {type: string}, description: Text of at most 128 bytes.}
   responses:
+    BackfillPage:
+      description: Entries in the order of their arrival, which is about newest first. A retention gap stands for those that kept_size has evicted.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [messages, next_cursor, has_more]
+            properties:
+              messages: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+              next_cursor: {type: string, description: The value of after for the next page.}
+              has_more: {type: boolean}
     Message:
       description: The message's entry.
       content: {application/json: {schema: {$ref: "#/components/schemas/Entry"}}}
@@ -590,6 +645,7 @@ components:
         received_at: {type: string, format: date-time}
         id: {$ref: "#/components/schemas/Digest"}
         kind: {type: string, enum: [question, answer]}
+        archived: {type: boolean, description: Present in a backfilled reply.}
         desk_name: {type: string, description: The certified name of the desk that has signed this question.}
         accepts_answers: {type: boolean}
         tip_id: {$ref: "#/components/schemas/Digest"}
@@ -663,6 +719,35 @@ components:
             entry_count: {type: integer, minimum: 1}
             from: {type: string, format: date-time}
             until: {type: string, format: date-time}
+    BackfillSpans:
+      type: array
+      description: Runs of consecutive tips, oldest first. In a search, the first also counts the tips from before its from.
+      items:
+        type: object
+        additionalProperties: false
+        required: [tip_count]
+        properties: {from: {type: string, format: date-time}, until: {type: string, format: date-time}, tip_count: {type: integer}}
+    Backfill:
+      type: object
+      description: The backfill of the node's gaps from the network's archive, or a search of it.
+      additionalProperties: false
+      required: [state, fetched_count]
+      properties:
+        state:
+          type: string
+          enum: [complete, waiting, fetching, unavailable, capped]
+          description: "waiting: the node is offline or catches up. unavailable: it has not got the rest, and tries again. capped: it has reached backfill_monthly_size."
+        fetched_count: {type: integer, description: The tips fetched since nothing was last missing.}
+        missing: {$ref: "#/components/schemas/BackfillSpans"}
+        expired: {$ref: "#/components/schemas/BackfillSpans"}
+        error: {type: string, description: Why the node cannot store what it has fetched.}
+        search: {$ref: "#/components/schemas/Backfill"}
+        match: {type: string, description: The query of a search. Only a token that may read gets a search.}
+        whole_words: {type: boolean}
+        since: {type: string, format: date-time}
+        month_bytes: {type: integer, description: Downloaded for backfill and searches in this calendar month.}
+        monthly_limit_bytes: {type: integer}
+        held_bytes: {type: integer, description: The part of the archive that this relay stores.}
     Status:
       type: object
       additionalProperties: false
@@ -670,6 +755,7 @@ components:
       properties:
         ready: {type: boolean, description: Whether the node takes submissions.}
         catching_up: {type: boolean}
+        backfill: {$ref: "#/components/schemas/Backfill"}
         download:
           description: Present at a desk with a download budget.
           type: object

@@ -23,6 +23,7 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 		status = omitChannelCheck(status)
 	}
 	converted := convertStatus(status)
+	converted.Backfill = convertBackfillStatus(status.Archive, reader.hasScope(client.ScopeRead))
 	converted.HistoryCursor, converted.EndCursor = handler.log.HistoryCursor(), handler.log.EndCursor()
 	converted.IdempotencyStamp = newStamp(converted.EndCursor, handler.log.OutboxGeneration(), status).String()
 	// The count and the warnings about broadcasts would show when another token's holder sends.

@@ -39,29 +39,30 @@ var errListed = errors.New("the broadcast has been delivered, so do not send it 
 var errStillPending = errors.New("the broadcast is not accepted yet")
 
 type commandLine struct {
-	Demo    demoCommand    `cmd:"" help:"Start a small local network, broadcast, kill a sender and show the deliveries."`
-	Devnet  devnetCommand  `cmd:"" help:"Run a network of node processes on loopback."`
-	Join    joinCommand    `cmd:"" help:"Join a network with an invitation from its operator."`
-	Node    nodeCommand    `cmd:"" help:"Run one node."`
-	Inbox   inboxCommand   `cmd:"" help:"Open the node's web inbox in a browser."`
-	Send    sendCommand    `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: pending or unknown; other: refused."`
-	Reply   replyCommand   `cmd:"" help:"Send an encrypted question to the sender of a tip."`
-	Replies repliesCommand `cmd:"" help:"Print the questions or answers for a secret."`
-	Answer  answerCommand  `cmd:"" help:"Answer a question about your tip privately."`
-	Correct correctCommand `cmd:"" help:"Broadcast a correction of your tip."`
-	Retract retractCommand `cmd:"" help:"Retract your tip."`
-	Cancel  cancelCommand  `cmd:"" help:"Erase a broadcast that has not left this node."`
-	Channel channelCommand `cmd:"" help:"List or close this node's channels."`
-	Tail    tailCommand    `cmd:"" help:"Print deliveries."`
-	Search  searchCommand  `cmd:"" help:"Print the stored deliveries that match QUERY, newest first."`
-	Show    showCommand    `cmd:"" help:"Print the stored delivery that has this ID."`
-	Watch   watchCommand   `cmd:"" help:"Save queries, and count and keep their matches."`
-	Exclude excludeCommand `cmd:"" help:"Save queries, such as for spam, whose matches no watch has."`
-	Pin     pinCommand     `cmd:"" help:"Keep deliveries beyond retention."`
-	Forward forwardCommand `cmd:"" help:"Post deliveries to a webhook, in order and at least once."`
-	Token   tokenCommand   `cmd:"" help:"Create, list and revoke API tokens with limited scopes."`
-	Status  statusCommand  `cmd:"" help:"Print a node's health."`
-	Version versionCommand `cmd:"" help:"Print the version."`
+	Demo     demoCommand     `cmd:"" help:"Start a small local network, broadcast, kill a sender and show the deliveries."`
+	Devnet   devnetCommand   `cmd:"" help:"Run a network of node processes on loopback."`
+	Join     joinCommand     `cmd:"" help:"Join a network with an invitation from its operator."`
+	Node     nodeCommand     `cmd:"" help:"Run one node."`
+	Inbox    inboxCommand    `cmd:"" help:"Open the node's web inbox in a browser."`
+	Send     sendCommand     `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: pending or unknown; other: refused."`
+	Reply    replyCommand    `cmd:"" help:"Send an encrypted question to the sender of a tip."`
+	Replies  repliesCommand  `cmd:"" help:"Print the questions or answers for a secret."`
+	Answer   answerCommand   `cmd:"" help:"Answer a question about your tip privately."`
+	Correct  correctCommand  `cmd:"" help:"Broadcast a correction of your tip."`
+	Retract  retractCommand  `cmd:"" help:"Retract your tip."`
+	Cancel   cancelCommand   `cmd:"" help:"Erase a broadcast that has not left this node."`
+	Channel  channelCommand  `cmd:"" help:"List or close this node's channels."`
+	Tail     tailCommand     `cmd:"" help:"Print deliveries."`
+	Search   searchCommand   `cmd:"" help:"Print the stored deliveries that match QUERY, newest first."`
+	Backfill backfillCommand `cmd:"" help:"Show, read and search what the node fetches from the network's archive."`
+	Show     showCommand     `cmd:"" help:"Print the stored delivery that has this ID."`
+	Watch    watchCommand    `cmd:"" help:"Save queries, and count and keep their matches."`
+	Exclude  excludeCommand  `cmd:"" help:"Save queries, such as for spam, whose matches no watch has."`
+	Pin      pinCommand      `cmd:"" help:"Keep deliveries beyond retention."`
+	Forward  forwardCommand  `cmd:"" help:"Post deliveries to a webhook, in order and at least once."`
+	Token    tokenCommand    `cmd:"" help:"Create, list and revoke API tokens with limited scopes."`
+	Status   statusCommand   `cmd:"" help:"Print a node's health."`
+	Version  versionCommand  `cmd:"" help:"Print the version."`
 
 	Operator operatorCommand `cmd:"" help:"Create and run a network."`
 }

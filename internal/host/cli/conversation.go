@@ -243,6 +243,9 @@ func describeReply(reply client.Reply) string {
 	} else if reply.DeskName != "" {
 		origin = fmt.Sprintf("question from %q", reply.DeskName)
 	}
+	if reply.IsArchived {
+		origin = "archived " + origin
+	}
 	if reply.AcceptsAnswers {
 		origin += ", accepts answers"
 	}
@@ -255,6 +258,9 @@ func describeAnnotation(entry client.Entry) (text string) {
 		text = fmt.Sprintf(" [%s of %s]", entry.Kind, cmp.Or(entry.TipID, "a tip that is not stored"))
 	} else if entry.AcceptsReplies {
 		text = fmt.Sprintf(" [accepts replies to %s]", entry.ID)
+	}
+	if entry.IsArchived {
+		text = " [archived]" + text
 	}
 	if entry.Amendment != nil {
 		text = fmt.Sprintf(" [%s by %s]", entry.Status, cmp.Or(entry.Amendment.ID, "an unreadable entry")) + text

@@ -94,6 +94,9 @@ func printStatus(status client.Status) {
 	fmt.Printf("Load:     %.1f broadcasts/s in the network; %.0f%% of submissions admitted\n",
 		status.BroadcastRate, 100*status.AdmissionProbability)
 	printChainStatus(status.Chain)
+	if backfill := status.Backfill; len(backfill.Missing)+len(backfill.Expired) > 0 {
+		fmt.Printf("Backfill: %s, %d to go; \"treecast backfill\" lists what is missing\n", describeProgress(backfill.BackfillProgress), backfill.CountMissing())
+	}
 	if download := status.Download; download.MbitPerSecond > 0 {
 		fmt.Printf("Download: a budget of %.3g Mbit/s, of which tips get at least %.3g; %d skipped since the start\n",
 			download.MbitPerSecond, download.MbitPerSecond-download.FixedMbitPerSecond, download.SkippedCount)

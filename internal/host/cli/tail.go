@@ -109,6 +109,8 @@ func describeEntry(entry client.Entry) string {
 		return fmt.Sprintf("gap: %d skipped to keep the download budget; --json prints the IDs", len(gap.IDs))
 	case gap.Kind == client.GapBlocked:
 		return fmt.Sprintf("gap: messages of channel %.*s await a missing predecessor", tagDigitCount, entry.Tag)
+	case gap.Kind == client.GapRetention && gap.EntryCount == 0:
+		return "gap: kept_size has evicted backfilled tips before they were read"
 	case gap.Kind == client.GapRetention:
 		return fmt.Sprintf("gap: retention removed %d entries before they were read", gap.EntryCount)
 	case gap.Kind == client.GapUnreadable:

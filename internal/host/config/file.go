@@ -36,6 +36,7 @@ type document struct {
 	KeptSize             string  `toml:"kept_size,omitempty"`
 	UploadMbitsPerSecond float64 `toml:"upload_mbit_s"`
 	DownloadBudget       float64 `toml:"download_mbit_s,omitempty"`
+	BackfillMonthlySize  string  `toml:"backfill_monthly_size,omitempty"`
 	LogLevel             string  `toml:"log_level"`
 	ShowsCanaries        bool    `toml:"show_canaries"`
 }
@@ -120,6 +121,9 @@ func newDocument(node Node) document {
 		DownloadBudget:       node.DownloadMbitsPerSecond,
 		LogLevel:             strings.ToLower(node.LogLevel.String()),
 	}
+	if node.BackfillMonthlyBytes != 0 {
+		encoded.BackfillMonthlySize = formatSize(node.BackfillMonthlyBytes)
+	}
 	if node.KeptBytes != 0 {
 		encoded.KeptSize = formatSize(node.KeptBytes)
 	}
@@ -151,6 +155,7 @@ func (decoded document) toNode() (Node, error) {
 		parseSetting(&node.RetentionAge, "retention_age", decoded.RetentionAge, time.ParseDuration, `a duration such as "24h"`),
 		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, ParseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
 		parseSetting(&node.KeptBytes, "kept_size", decoded.KeptSize, parseOptionalSize, `a whole number and a unit, such as "128MiB"`),
+		parseSetting(&node.BackfillMonthlyBytes, "backfill_monthly_size", decoded.BackfillMonthlySize, parseOptionalSize, `a whole number and a unit, such as "20GB"`),
 		parseSetting(&node.LogLevel, "log_level", decoded.LogLevel, parseLogLevel, `"debug", "info", "warn" or "error"`),
 	)
 	return node, err

@@ -79,6 +79,9 @@ type Node struct {
 	// DownloadMbitsPerSecond is the download budget, beyond which a desk skips tips. It is 0, for no
 	// limit, because a skipped tip is lost to the desk; set it on a slow link (journal/download-budget.md).
 	DownloadMbitsPerSecond float64
+	// BackfillMonthlyBytes bounds what backfill and searches of the archive download in a calendar month. It is 0, for no limit, because
+	// the tips beyond it expire unread; set it on a metered link. Under 3 MB, the node fetches nothing (journal/archive.md).
+	BackfillMonthlyBytes int64
 	// LogLevel is the lowest level that is logged. No level records a submission.
 	LogLevel slog.Level
 	// ShowsCanaries makes the API return the operator's test broadcasts.

@@ -131,7 +131,7 @@ func (draft *Draft) readFrames(ctx context.Context) (err error) {
 
 func (draft *Draft) addressQuestion(ctx context.Context) error {
 	log, p := draft.log, draft.plaintext
-	tip, exists, err := log.Store.FindEntry(draft.To)
+	tip, exists, err := log.findLoggedOrKept(draft.To)
 	if !exists && err == nil {
 		var pins []inboxlog.Entry
 		pins, err = log.Store.ListPins()
@@ -161,7 +161,7 @@ func (draft *Draft) addressQuestion(ctx context.Context) error {
 }
 
 func (draft *Draft) addressAnswer() error {
-	entry, exists, err := draft.log.Store.FindEntry(draft.To)
+	entry, exists, err := draft.log.findLoggedOrKept(draft.To)
 	var question *plaintext
 	if exists {
 		question = openPlaintext(entry.Message, draft.Secret.deriveDecryptionKey(client.KindQuestion), draft.Secret.deriveAuthor())

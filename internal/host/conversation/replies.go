@@ -17,8 +17,8 @@ const maxDecryptedCount = 1024
 // maxHourLead bounds the time by which a tip can be delivered before the hour that it is signed for.
 const maxHourLead = time.Hour
 
-// ListReplies returns the questions and answers for secret that follow the cursor after. It only reads the local log.
-func (log *Log) ListReplies(ctx context.Context, secret Secret, after string) (client.ReplyList, error) {
+// listLoggedReplies is ListReplies without the backfilled ones.
+func (log *Log) listLoggedReplies(ctx context.Context, secret Secret, after string) (client.ReplyList, error) {
 	list := client.ReplyList{Replies: []client.Reply{}, NextCursor: after}
 	first, err := log.ResolveCursor(after)
 	var positions []inbox.Position

@@ -17,6 +17,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/host/api"
+	"treecast/internal/host/archivehost"
 	"treecast/internal/host/conversation"
 	"treecast/internal/host/transport"
 )
@@ -30,6 +31,7 @@ var errStopped = errors.New("the node is shutting down")
 type backend struct {
 	driver          *driver
 	conversationLog *conversation.Log
+	archive         *archivehost.Host
 	getStoreError   func() error
 	getOutboxError  func() error
 	getReadError    func() error
@@ -167,7 +169,9 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 		status.StoreError, status.ReadError = backend.getStoreError(), backend.getReadError()
 		return nil
 	})
-	status.Run, status.EarlierRuns = ReadRun(), backend.earlierRuns
+	if status.Run, status.EarlierRuns = ReadRun(), backend.earlierRuns; backend.archive != nil {
+		status.Archive = backend.archive.GetStatus()
+	}
 	// StoreError is in the metrics, where the time of a failed write would mark a sender.
 	if outboxErr := backend.getOutboxError(); outboxErr != nil && status.StoreError == nil {
 		status.Warnings = append(status.Warnings, node.Warning{

@@ -17,6 +17,7 @@ import (
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
 	"treecast/internal/host/api"
+	"treecast/internal/host/archivehost"
 	"treecast/internal/host/config"
 	"treecast/internal/host/conversation"
 	"treecast/internal/host/diagnosis"
@@ -145,6 +146,9 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		daemon.logger.Warn("restarting, because network time is before the activation of the roster in force")
 		cancel()
 	})
+	if err := daemon.openArchive(member.self, config); err != nil {
+		return err
+	}
 	daemon.earlierRuns = listEarlierRuns(nodeConfig.Outbox.Runs)
 	daemon.uptimeFile = openUptimeFile(mainKeyFile+uptimeFileSuffix, daemon.earlierRuns, core.GetStatus(local.readTime()).Chain.Head, daemon.logger)
 	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.writeOutbox)
@@ -191,6 +195,7 @@ type daemon struct {
 	sessionDirectory string
 	conversationLog  *conversation.Log
 	keeper           *watchkeeper.Keeper
+	archive          *archivehost.Host
 	apiLog           api.Storage
 	editWarnings     func([]node.Warning) []node.Warning
 
@@ -215,6 +220,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		readCoreStatus:  daemon.readCoreStatus,
 		checkExposure:   daemon.checkExposure,
 		conversationLog: daemon.conversationLog,
+		archive:         daemon.archive,
 		rewriteOutbox:   daemon.outboxWriter.requestRewrite,
 	}
 
@@ -226,6 +232,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	daemon.transport.Start()
 	stopLoop := startWorker(func(ctx context.Context) { daemon.driver.runLoop(ctx, sleeper.sleep) })
 	stopUpdater := startWorker(daemon.updater.run)
+	defer startWorker(daemon.archive.Run)() // after the erasure, which must not wait for its disk
 	stopRotator := startWorker(func(ctx context.Context) { daemon.rotator.run(ctx, daemon.driver.getRosterAndTime) })
 	stopDiagnoser := startWorker(daemon.diagnoser.Run)
 	stopObserver := startWorker(daemon.runObserver)

@@ -45,12 +45,13 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 	if authors.bits == nil {
 		forwarder.Logger.Warn("the file of author keys is missing or damaged, so every amendment is posted", "path", authors.path)
 	}
-	if file.isNew && forwarder.StartsAtEnd {
-		endCursor, err := forwarder.waitForEndCursor(ctx)
-		if err != nil {
-			return err
-		}
-		if err := file.storeCursor(endCursor); err != nil {
+	backfillFile, err := openCursorFile(forwarder.CursorPath + backfillFileSuffix)
+	if err != nil {
+		return err
+	}
+	defer backfillFile.close()
+	if file.isNew {
+		if err := forwarder.initializeCursors(ctx, file, backfillFile); err != nil {
 			return err
 		}
 	}
@@ -73,7 +74,11 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 	}
 	var completeness logCompleteness
 	var pendingTime time.Time // ReceivedAt of the entry with errTipPending
+	// postMutex lets the webhook get one entry at a time, and guards authors.
+	var postMutex sync.Mutex
 	forwardEntry := func(entry client.Entry, nextCursor string) error {
+		postMutex.Lock()
+		defer postMutex.Unlock()
 		if entry.IsUnmatched && !authors.mayContainKey(entry.AuthorKey) {
 			if pendingTime = entry.ReceivedAt; completeness.mayTipFollow(entry) {
 				return errTipPending
@@ -100,6 +105,7 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		return file.storeCursor(nextCursor)
 	}
 	forwarder.Filter.HasAllAmendments = true // The webhook may have a tip by its correction, or by an earlier query.
+	poller.Go(func() { cancel(backfillFollower{forwarder, backfillFile, authors, &postMutex}.followBackfill(ctx)) })
 	for err == nil {
 		err = forwarder.Node.FollowMatches(ctx, file.getCursor(), forwarder.Filter, func(entry client.Entry) error {
 			return forwardEntry(entry, entry.Cursor)
@@ -112,6 +118,25 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, cmp.Or(context.Cause(ctx), err))
+}
+
+// initializeCursors also resets the cursor of the backfill that a deleted cursor file has left.
+func (forwarder Forwarder) initializeCursors(ctx context.Context, file, backfillFile *cursorFile) error {
+	if !forwarder.StartsAtEnd {
+		return backfillFile.storeCursor("")
+	}
+	endCursor, err := forwarder.waitForEndCursor(ctx)
+	if err != nil {
+		return err
+	}
+	backfillEnd, err := forwarder.Node.ReadBackfill(ctx, client.BackfillEnd, client.Filter{}, func(client.Entry) error { return nil })
+	if err != nil {
+		backfillEnd = "" // A repeat is safer than a loss.
+	}
+	if err := backfillFile.storeCursor(backfillEnd); err != nil {
+		return err
+	}
+	return file.storeCursor(endCursor)
 }
 
 // waitForEndCursor waits for a node that has no log yet, because it waits for its key.

@@ -53,9 +53,10 @@ type Store struct {
 // state is immutable once it is published.
 type state struct {
 	// chunks ascend by number, and records by Key.
-	chunks    []*chunk
-	records   []Record
-	coverages map[Collection]Coverage
+	chunks        []*chunk
+	records       []Record
+	coverages     map[Collection]Coverage
+	evictedNumber uint64
 }
 
 // New returns the store in dataDirectory. It does no I/O.
@@ -114,6 +115,7 @@ func (store *Store) loadLocked() (*state, error) {
 	slices.SortFunc(loaded.records, compareRecords)
 	data, _ := diskio.ReadFile(store.files, filepath.Join(store.directory, coverageName)) // Without it, nothing is covered.
 	loaded.coverages = decodeCoverages(store.network, data, loaded.chunks)
+	loaded.evictedNumber = store.readEvictedNumber()
 	store.state.Store(loaded)
 	return loaded, nil
 }
@@ -140,7 +142,7 @@ func (store *Store) changeState(change func(next *state) error) error {
 	if err != nil {
 		return err
 	}
-	next := &state{slices.Clone(current.chunks), slices.Clip(current.records), maps.Clone(current.coverages)}
+	next := &state{slices.Clone(current.chunks), slices.Clip(current.records), maps.Clone(current.coverages), current.evictedNumber}
 	defer store.state.Store(next)
 	return change(next)
 }
@@ -279,7 +281,7 @@ func (store *Store) evictChunks(next *state) error {
 			}
 		}
 	}
-	return store.removeChunks(next, func(listed *chunk) bool { return isEvicted[listed] })
+	return errors.Join(store.recordEviction(next, isEvicted), store.removeChunks(next, func(listed *chunk) bool { return isEvicted[listed] }))
 }
 
 // removeChunks needs no free space. A file that it cannot remove stays listed, so that a later call repeats that.

@@ -31,6 +31,8 @@ func (transport *Transport) findCallHandler(protocol string) func(*tls.Conn) {
 		return transport.answerCheck
 	case protocol == portTestProtocol:
 		return transport.answerPortTest
+	case protocol == archiveProtocol:
+		return transport.answerArchiveCall
 	case protocol == operatorProtocol && transport.handleOperator != nil:
 		return func(session *tls.Conn) {
 			_ = session.SetDeadline(time.Now().Add(operatorCallTimeout))

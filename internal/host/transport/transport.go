@@ -55,6 +55,8 @@ type Transport struct {
 	isStorageFailing atomic.Pointer[func() bool]
 	// handleOperator is nil before SetOperatorHandler.
 	handleOperator func(*tls.Conn)
+	// handleArchive is nil before SetArchiveHandler.
+	handleArchive func(caller roster.Index, session net.Conn)
 
 	// lifetime ends at Close.
 	lifetime   context.Context

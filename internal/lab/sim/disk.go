@@ -26,6 +26,7 @@ type disk struct {
 	syncingBatchCount uint64
 	// syncing is the state of log that the current sync makes durable.
 	syncing memorylog.State
+	archive memorylog.ArchiveStorage
 	outbox  outbox.Snapshot
 	// writing is the outbox write in progress, or nil.
 	writing *outbox.Snapshot
@@ -64,7 +65,7 @@ func (peer *peer) recoverDisk(state scenario.Disk) {
 		disk.directory, peer.rollbackEpoch = disk.backup.directory.Clone(), peer.simulation.operator.epoch
 	case state.LosesData() || disk.log == nil:
 		disk.log, disk.outbox = peer.simulation.catalog.NewLog(message.Salt(peer.random.Uint64())), outbox.Snapshot{}
-		disk.rosters = []*roster.Roster{peer.simulation.roster}
+		disk.rosters, disk.archive = []*roster.Roster{peer.simulation.roster}, memorylog.ArchiveStorage{}
 		if disk.directory = memorylog.NewDirectoryStorage(nil); peer.startCount == 0 && peer.simulation.plan.Peers[peer.index].IsDirectory {
 			disk.directory.SetKey(deriveDirectoryKey(peer.simulation.plan, peer.index, 1))
 		}

@@ -20,6 +20,7 @@ const (
 	eventDuplicateDatagrams
 	eventHandshake
 	eventFrame
+	eventArchiveWrite
 	eventReset
 
 	// Timers of a process. number is the peer's startCount when they were set.
@@ -30,6 +31,8 @@ const (
 	eventOutboxWritten
 	eventRosterChunkWritten
 	eventSelfRestart
+	eventArchiveTick
+	eventArchiveUplinkReady
 	eventDirectorySyncEnd
 	eventSyncBegin
 	eventSyncEnd
@@ -67,6 +70,7 @@ type event struct {
 	missingCount  uint8
 	link          wire.LinkID
 	frame         *wire.Frame
+	archiveWrite  *archiveWrite
 	packet        wire.Packet
 }
 

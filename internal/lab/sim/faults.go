@@ -140,6 +140,7 @@ func (peer *peer) start(state scenario.Disk) {
 	if wrap := simulation.options.WrapCore; wrap != nil {
 		peer.core = wrap(peer.core, config)
 	}
+	peer.startArchiver(config)
 	if newest := peer.disk.rosters[len(peer.disk.rosters)-1]; newest != initial {
 		_ = peer.installRoster(newest) // SelectInitial has checked it
 	}

@@ -22,6 +22,7 @@ const (
 	IngressCells
 	// IngressOtherDatagrams are probes, heartbeats and packets that could not be restored.
 	IngressOtherDatagrams
+	IngressArchive
 	IngressCauseCount
 )
 
@@ -29,7 +30,7 @@ const (
 func (cause IngressCause) String() string {
 	return [IngressCauseCount]string{
 		"payloads", "envelopes", "short_ids", "bitmaps", "checkpoints", "directory_messages", "other_frame_parts",
-		"link_headers", "acknowledgments", "handshakes", "cells", "other_datagrams",
+		"link_headers", "acknowledgments", "handshakes", "cells", "other_datagrams", "archive",
 	}[cause]
 }
 
@@ -44,6 +45,8 @@ func (peer *peer) countIngress(arrival *event) {
 		totals[IngressCells] += uint64(size)
 	case arrival.kind.isDatagrams():
 		totals[IngressOtherDatagrams] += uint64(size)
+	case isArchiveLink(arrival.link):
+		totals[IngressArchive] += uint64(size)
 	case frame == nil:
 		totals[IngressHandshakes] += uint64(size)
 	default:

@@ -75,7 +75,7 @@ func (simulation *simulation) collectRelayLoads() []uint64 {
 
 // buildResult adds the totals of the honest peers to measurements and checks the promises.
 func (simulation *simulation) buildResult(measurements checker.Measurements) *Result {
-	plan, result := simulation.plan, &Result{}
+	plan, result := simulation.plan, &Result{Backfill: simulation.sumBackfills()}
 	for index := range simulation.peers {
 		if plan.Peers[index].IsAdversary {
 			continue
@@ -87,6 +87,9 @@ func (simulation *simulation) buildResult(measurements checker.Measurements) *Re
 		addCounterSet(&result.Counters, honest.pastCounters)
 		honest.addCounters(&result.Counters)
 		measurements.Failures = append(measurements.Failures, honest.application.failures...)
+	}
+	if plan.RequiresBackfill && result.Backfill.MinCopyCount == 0 {
+		measurements.Failures = append(measurements.Failures, "no honest peer archives some position below the floor, or the floor has passed none")
 	}
 	simulation.recordCheckpoints()
 	measurements.MaxSenderCopies = simulation.countCopies()

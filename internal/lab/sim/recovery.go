@@ -18,10 +18,10 @@ var recoveryWarnings = []string{"clock_unsynchronized", "no_majority", "catching
 // symptom at every call. It is called during the drain, and returns nil
 // unless the scenario has require_recovery.
 func (simulation *simulation) listUnrecovered() []string {
+	descriptions := simulation.listIncompleteBackfills()
 	if !simulation.plan.RequiresRecovery {
-		return nil
+		return descriptions
 	}
-	var descriptions []string
 	for index := range simulation.peers {
 		checked := &simulation.peers[index]
 		if simulation.plan.Peers[index].IsAdversary || !checked.isRunning() || checked.recoveredStartCount == checked.startCount {

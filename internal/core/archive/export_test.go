@@ -1,0 +1,4 @@
+package archive
+
+// GetMonth is getMonth.
+var GetMonth = getMonth
