@@ -18,7 +18,7 @@ func TestFanoutFlagListsTheMergeAndThinningThatItRemoves(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected := []string{"fanout from [9,1,1,1,1,1,1,1,1,1,1,1] to [2,2]", "merge_layer from 12 to 0", "thinning_layer from 5 to 0"}
+	expected := []string{"fanout from [12,1,1,1,1,1,1,1,1,1,1,1] to [2,2]", "merge_layer from 12 to 0", "thinning_layer from 5 to 0"}
 	if changes := listParameterChanges(unchanged.Parameters, changed.Parameters); !slices.Equal(changes, expected) {
 		t.Errorf("the changes are %q; expected %q", changes, expected)
 	}

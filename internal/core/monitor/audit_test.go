@@ -14,7 +14,7 @@ import (
 )
 
 // fullBatchSize is at least the batch limit of each audited layer.
-const fullBatchSize = 100
+const fullBatchSize = 200
 
 // population assigns roles by a member's percentile, which is its index modulo 100. The first 20 collude.
 type population struct {

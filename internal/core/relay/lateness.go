@@ -14,8 +14,6 @@ import (
 // each root cell, and every node measures its share of late rounds, with cover as with tips.
 
 const (
-	// A round is late if fewer than minAcknowledgmentCount first hops have acknowledged its cells.
-	minAcknowledgmentCount = 2
 	// The share is a moving average of about latenessRoundCount rounds. It starts after minLatenessRoundCount
 	// punctual ones, so that one late round soon after a start does not end a channel.
 	latenessRoundCount    = 4096
@@ -77,7 +75,7 @@ func (meter *latenessMeter) judgeRound(judged awaitedRound, parameters roster.Pa
 			lateCount++
 		}
 	}
-	if acknowledgmentCount < minAcknowledgmentCount {
+	if acknowledgmentCount < parameters.GetMinAcknowledgmentCount() {
 		return 1
 	}
 	sum, allLateShare := 0.0, 1.0

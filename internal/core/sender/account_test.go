@@ -62,10 +62,15 @@ func (f *fixture) fillChannel(gapRounds int, prepare func()) int {
 	}
 }
 
+// countSlowTips returns the length of a slow channel without retries that has reserved reservedCount replies. It continues while it can pay for a mean tip.
+func countSlowTips(budget *roster.ChannelBudget, reservedCount int) int {
+	return 1 + int((budget.Bits-float64(1+reservedCount)*budget.GetSlowBits())/(budget.PromisedCost.FirstBits+roster.SlowUptimeBits))
+}
+
 // Members 200 to 999 are honest, and the first 100 of order are offline.
 func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
 	budget := newMeteredFixture(t, 1000, 1000).Roster.GetChannelBudget()
-	full, slow := int(budget.MaxLength), int(budget.GetSlowLength())
+	full, slow := int(budget.MaxLength), countSlowTips(budget, 0)
 	for name, test := range map[string]struct {
 		gapRounds, swapCount, excludedCount  int
 		hasNoBitmap, hidesChurn, hasRestarts bool
@@ -187,11 +192,11 @@ func TestTipWithASecretReservesItsRepliesForGood(t *testing.T) {
 	f := newMeteredFixture(t, 1000, 1000)
 	f.receive(f.submitMany(withSecret, 1)[0])
 	budget := f.Roster.GetChannelBudget()
-	if length := f.fillChannel(20, func() {}); length+budget.GetReplyReserve() != int(budget.GetSlowLength()) {
-		t.Errorf("a slow channel had %d broadcasts beside its %d replies; expected %d in all", length, budget.GetReplyReserve(), budget.GetSlowLength())
+	if length := f.fillChannel(20, func() {}); length != countSlowTips(budget, budget.GetReplyReserve()) {
+		t.Errorf("a slow channel had %d broadcasts beside its %d replies; expected %d", length, budget.GetReplyReserve(), countSlowTips(budget, budget.GetReplyReserve()))
 	}
 	f = newMeteredFixture(t, 1000, 1000)
-	f.submitMany(nextInChannel, int(budget.GetSlowLength())-budget.GetReplyReserve()+1)
+	f.submitMany(nextInChannel, countSlowTips(budget, budget.GetReplyReserve())+1)
 	f.assertRefused(withSecret, outbox.ErrInvalidSubmission)
 	f.submit("a")
 }

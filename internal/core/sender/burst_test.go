@@ -72,7 +72,7 @@ func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
 }
 
 func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
-	for absentPercent, expected := range map[int][]int{10: {1, 1, 2, 3, 4}, 30: {1, 1, 2, 2}, 45: {1, 1, 1, 1}} {
+	for absentPercent, expected := range map[int][]int{10: {1, 1, 2, 3, 4}, 30: {1, 1, 2, 3, 3}, 45: {1, 1, 2, 2, 2}} {
 		f := newMergingFixture(t)
 		findings := availability.Findings{IssuedAt: f.getTime().Network}
 		for rank := range f.Roster.RelayCount() * absentPercent / 100 {

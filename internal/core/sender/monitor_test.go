@@ -24,7 +24,7 @@ func (f *fixture) activateBitmap(signer roster.Index, age time.Duration) {
 
 func TestOnlyTheOperatorsBitmapsProlongAChannel(t *testing.T) {
 	budget := newMeteredFixture(t, 1000, 1000).Roster.GetChannelBudget()
-	for signer, expected := range map[roster.Index]int{operatorNode: int(budget.MaxLength), otherDirectory: int(budget.GetSlowLength())} {
+	for signer, expected := range map[roster.Index]int{operatorNode: int(budget.MaxLength), otherDirectory: countSlowTips(budget, 0)} {
 		f := newMeteredFixture(t, 1000, 1000)
 		if length := f.fillChannel(60, func() { f.activateBitmap(signer, 0) }); length != expected {
 			t.Errorf("under bitmaps of member %d without churn, the channel had %d broadcasts; expected %d", signer, length, expected)

@@ -73,9 +73,10 @@ func (attacker *Attacker) GetWithheldShare() float64 { return attacker.withheldS
 
 // getParentShares returns the probabilities that a copy reaches a colluding parent of the merge, and an honest one.
 func (attacker *Attacker) getParentShares(stemDropCount int) (heldShare, hiddenShare float64) {
-	share := attacker.network.getDrawnShare()
+	tree, parentLayer := attacker.tree, attacker.tree.getStemLength()
+	share := tree.getDrawnShare(attacker.network, parentLayer)
 	if stemDropCount > 0 {
-		return share, (1 - share) * (1 - share)
+		return share, (1 - share) * (1 - tree.getDrawnShare(attacker.network, parentLayer-1))
 	}
 	return share, 1 - share
 }
@@ -85,7 +86,7 @@ func (attacker *Attacker) getParentShares(stemDropCount int) (heldShare, hiddenS
 func (attacker *Attacker) listViewShares(policy Policy) (viewShares [][]float64, crossedWeights []float64) {
 	tree, viewCount := attacker.tree, attacker.tree.MaxCopyCount+2
 	heldShare, hiddenShare := attacker.getParentShares(policy.StemDropCount)
-	survival, honestShare := computeSurvival(tree.Layers[tree.getStemLength():]), 0.0
+	survival, honestShare := (1-tree.SkipShare)*computeSurvival(tree.Layers[tree.getStemLength():]), 0.0
 	if tree.MergeLayer != 0 {
 		honestShare = attacker.network.getLayerShares(tree.Layers[tree.MergeLayer-1]).honest
 	}

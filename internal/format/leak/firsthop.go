@@ -2,7 +2,6 @@ package leak
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"treecast/internal/format/shape"
@@ -64,9 +63,12 @@ func (tree Tree) newChoice(seen hits, share float64) choice {
 
 // listChoices returns a choice for all hits, starting with those that leave the fewest copies.
 func (tree Tree) listChoices(network Network) (choices []choice) {
-	drawnShare, knownShare := network.getDrawnShare(), 0.0
+	drawnShare, knownShare := tree.getDrawnShare(network, 1), 0.0
 	if tree.MinCopyCount < tree.RootCellCount {
-		knownShare = math.Pow(drawnShare, float64(tree.DecoyLayer-1))
+		knownShare = 1
+		for layer := 2; layer <= tree.DecoyLayer; layer++ {
+			knownShare *= tree.getDrawnShare(network, layer)
+		}
 	}
 	for hitCount := range tree.RootCellCount + 1 {
 		for knownCount := range hitCount + 1 {

@@ -98,9 +98,29 @@ func TestRareRetriesKeepThePromiseOnlyWithSkips(t *testing.T) {
 
 // With one copy in one root cell, colluders can make a tree fail whenever any suspect's first hop colludes.
 func TestAimedFailuresOfASinglePath(t *testing.T) {
-	tree := Tree{RootCellCount: 1, MinCopyCount: 1, MaxCopyCount: 1}
+	tree := Tree{RootCellCount: 1, MinCopyCount: 1, MaxCopyCount: 1, Layers: []Layer{{Width: 1}}}
 	network := Network{DeskCount: 4, HonestShare: 0.75, OnlineShare: 0.75, ColluderShare: 0.25, EligibleShare: 1}
 	if actual, expected := computeAimedFailureShare(tree, network), (1-0.75*0.75*0.75)/3; math.Abs(actual-expected) > 1e-9 {
 		t.Errorf("the share is %v; expected %v", actual, expected)
 	}
+}
+
+func TestSkipsHideFailures(t *testing.T) {
+	tree, policy := newMergedTree(11, 1), Policy{AttackedShare: 0.35}
+	plain := NewAttacker(tree, testNetwork).NewAttack(policy)
+	tree.SkipShare = 0.02
+	skipped := NewAttacker(tree, testNetwork).NewAttack(policy)
+	checkClose(t, "the share of failures", skipped.FailureShare, 0.02+0.98*plain.FailureShare, 1e-5)
+	checkClose(t, "the bits from the count, relative to those without skips", skipped.Bits.Links/plain.Bits.Links, 1, 0.01)
+	if skipped.Bits.Failures > 0.6*plain.Bits.Failures {
+		t.Errorf("failures reveal %.3f bits with skips and %.3f without; expected far fewer", skipped.Bits.Failures, plain.Bits.Failures)
+	}
+}
+
+func TestHonestOutboundLeavesCountNoCopies(t *testing.T) {
+	tree := newMergedTree(11, 1)
+	tree.Layers[11].IsOutbound = true
+	attack := NewAttacker(tree, testNetwork).NewAttack(Policy{AttackedShare: 0.35})
+	checkClose(t, "the withheld share", attack.attacker.withheldShare, 0, 1e-9)
+	checkClose(t, "the bits from the count", attack.Bits.Links, 0, 0.01)
 }

@@ -102,7 +102,7 @@ func (walk *tracer) computeSoleShare() (share float64) {
 		if count >= walk.MinCopyCount {
 			share, totalCount = share+float64(count)*otherShare, totalCount+count
 		}
-		otherShare *= walk.network.getDrawnShare()
+		otherShare *= walk.getDrawnShare(walk.network, walk.getStemLength())
 	}
 	return share / float64(totalCount)
 }
@@ -157,7 +157,7 @@ func computeTail(tree Tree, network Network, isHeld bool) (result tail) {
 	walk.extend(walk.addColluder(start, shares.held, true))
 	// An honest merge hides the count. Its colluding parents have a part of it or, if they hold all copies, mark the cell.
 	start.layerCount, start.isHidden = tree.MergeLayer, true
-	start.probability, start.weight = shares.honest*network.getDrawnShare(), min(1/network.getMixSize(tree.Layers[tree.MergeLayer-1]), markWeight)
+	start.probability, start.weight = shares.honest*tree.getDrawnShare(network, tree.getStemLength()), min(1/network.getMixSize(tree.Layers[tree.MergeLayer-1]), markWeight)
 	if isHeld {
 		start.probability, start.weight = shares.honest, markWeight
 	}

@@ -24,12 +24,16 @@ type Tree struct {
 	Layers []Layer
 	// BurstSizes has the attempts of each burst of a tip. The last size repeats.
 	BurstSizes []int
+	// SkipShare of the attempts are cover, and so fail whatever colluders do.
+	SkipShare float64
 }
 
 // Layer describes the relays of one layer.
 type Layer struct {
 	// Width relays get the ciphertext of one copy.
 	Width int
+	// IsOutbound: Network.OutboundColluderShare applies to the layer.
+	IsOutbound bool
 	// BatchSize is the mean number of distinct cells at one relay, if every desk sends cover and every relay is listed.
 	BatchSize float64
 	// GroupSize is the number of relays, or of pairs, among which the sender chooses for a given parent.
@@ -45,17 +49,26 @@ type Layer struct {
 type Network struct {
 	// DeskCount includes the colluders. HonestShare of the desks are honest, and OnlineShare are also online.
 	DeskCount, HonestShare, OnlineShare float64
-	// ColluderShare and OfflineShare are shares of all relays.
-	ColluderShare, OfflineShare float64
+	// ColluderShare is a share of the public relays, and OutboundColluderShare one of the relays that serve the outbound layers.
+	ColluderShare, OutboundColluderShare float64
+	// OfflineShare is a share of all relays.
+	OfflineShare float64
 	// EligibleShare of the relays are listed in the bitmap. The monitor may have left out those that help colluders most.
 	EligibleShare float64
 	// HiddenLeafShare of the honest leaves release a tip without gossip showing colluders where.
 	HiddenLeafShare float64
 }
 
-// getDrawnShare returns the probability that a drawn relay colludes.
-func (network Network) getDrawnShare() float64 {
-	return min(network.ColluderShare/network.EligibleShare, 1)
+func (network Network) getColluderShare(layer Layer) float64 {
+	if layer.IsOutbound {
+		return network.OutboundColluderShare
+	}
+	return network.ColluderShare
+}
+
+// getDrawnShare returns the probability that a relay drawn for layer, counted from 1, colludes.
+func (tree Tree) getDrawnShare(network Network, layer int) float64 {
+	return min(network.getColluderShare(tree.Layers[max(layer, 1)-1])/network.EligibleShare, 1)
 }
 
 func (network Network) countHonestDesks() float64 { return network.DeskCount * network.HonestShare }
@@ -71,8 +84,9 @@ type layerShares struct{ honest, mixed, held float64 }
 
 func (network Network) getLayerShares(layer Layer) layerShares {
 	raise := func(share float64) float64 { return math.Pow(share, float64(layer.Width)) }
-	colluding := min((1-raise(1-network.ColluderShare))/network.EligibleShare, 1)
-	held := min((raise(network.ColluderShare+network.OfflineShare)-raise(network.OfflineShare))/network.EligibleShare, colluding)
+	colluderShare := network.getColluderShare(layer)
+	colluding := min((1-raise(1-colluderShare))/network.EligibleShare, 1)
+	held := min((raise(colluderShare+network.OfflineShare)-raise(network.OfflineShare))/network.EligibleShare, colluding)
 	held += (colluding - held) * layer.ControlShare
 	return layerShares{1 - colluding, colluding - held, held}
 }
@@ -101,7 +115,7 @@ func (tree Tree) computeWithheldShare(network Network) float64 {
 	// heldShare is the probability that no honest relay forwards the cell. Before a merge, colluders need every copy for that.
 	heldShare := 0.0
 	for count := tree.MinCopyCount; count <= tree.MaxCopyCount && tree.MergeLayer != 0; count++ {
-		heldShare += math.Pow(network.getDrawnShare(), float64(count)) / float64(tree.MaxCopyCount-tree.MinCopyCount+1)
+		heldShare += math.Pow(tree.getDrawnShare(network, tree.getStemLength()), float64(count)) / float64(tree.MaxCopyCount-tree.MinCopyCount+1)
 	}
 	for _, layer := range tree.Layers[min(tree.getStemLength(), len(tree.Layers)-1):] {
 		shares := network.getLayerShares(layer)

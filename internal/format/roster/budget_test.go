@@ -16,7 +16,7 @@ import (
 )
 
 func TestChannelLimitFollowsTheSizeAndTheTree(t *testing.T) {
-	for memberCount, minLength := range map[int]uint32{1000: 12, 10_000: 22, 50_000: 31} {
+	for memberCount, minLength := range map[int]uint32{1000: 15, 10_000: 26, 50_000: 35} {
 		parameters := roster.NewDefaultParameters(memberCount)
 		if parameters.MaxChannelLength < minLength {
 			t.Errorf("%d members have the limit %d; expected at least %d", memberCount, parameters.MaxChannelLength, minLength)
@@ -62,7 +62,7 @@ func TestChannelsThatTheAccountPaysForKeepThePromise(t *testing.T) {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			parameters := roster.NewDefaultParameters(test.memberCount)
-			budget := parameters.NewChannelBudget(test.memberCount, test.relayShare)
+			budget := parameters.NewChannelBudget(test.memberCount, roster.RelayMix{Public: test.relayShare})
 			length := min(int(budget.Bits/(budget.GetCost(test.eligibleShare, 0).MeanBits+test.uptimeBits)), int(budget.MaxLength))
 			if test.uptimeBits == 0 {
 				length = min(int((budget.Bits+math.Log2(roster.ConversationShare))/budget.GetCost(test.eligibleShare, 0).MeanBits+1e-9), length)
@@ -103,7 +103,7 @@ func TestLeakTreeDescribesTheSchedule(t *testing.T) {
 }
 
 func TestLateRoundsCostAsMuchAsTheyCouldName(t *testing.T) {
-	budget := roster.NewDefaultParameters(50_000).NewChannelBudget(50_000, 1)
+	budget := roster.NewDefaultParameters(50_000).NewChannelBudget(50_000, roster.RelayMix{Public: 1})
 	for _, lateShare := range []float64{0.0002, 0.001, 0.01} {
 		length := math.Floor(budget.Bits / budget.GetCost(roster.PromisedEligibleShare, lateShare).MeanBits)
 		// Colluders can hide more than half of the late rounds from the desk.
@@ -123,7 +123,7 @@ func TestSingleTipLimitsFallWithTheShareOfRelays(t *testing.T) {
 		{1000, 1, 0.9, 4, 7, false}, {1000, 1, 0.7, 2, 3, false}, {1000, 1, 0.55, 1, 1, false}, {1000, 0.75, 0.9, 1, 3, false},
 		{1000, 0.5, 0.9, 1, 1, true}, {1000, 0.01, 0.9, 1, 1, true}, {50_000, 1, 0.9, 12, 16, false}, {50_000, 0.5, 0.9, 1, 1, true},
 	} {
-		budget := roster.NewDefaultParameters(test.memberCount).NewChannelBudget(test.memberCount, test.relayShare)
+		budget := roster.NewDefaultParameters(test.memberCount).NewChannelBudget(test.memberCount, roster.RelayMix{Public: test.relayShare})
 		if limit := budget.GetBurstLimit(test.eligibleShare); limit < test.minLimit || limit > test.maxLimit || budget.HasTooFewRelays != test.hasTooFewRelays {
 			t.Errorf("%+v has bursts of %d, and HasTooFewRelays is %t", test, limit, budget.HasTooFewRelays)
 		}
@@ -137,7 +137,7 @@ func TestOnlyAnExperimentCanSignALengthBeyondTheLimit(t *testing.T) {
 	parameters := roster.NewDefaultParameters(1000)
 	for notAnonymous, expected := range []uint32{parameters.MaxChannelLength, 45} {
 		parameters.MaxChannelLength, parameters.NotAnonymous = 45, uint32(notAnonymous)
-		if budget := parameters.NewChannelBudget(1000, 1); budget.MaxLength != expected || (budget.GetSlowLength() == 45) != (notAnonymous == 1) {
+		if budget := parameters.NewChannelBudget(1000, roster.RelayMix{Public: 1}); budget.MaxLength != expected || (budget.GetSlowLength() == 45) != (notAnonymous == 1) {
 			t.Errorf("with not_anonymous %d, the budget is %+v; expected the length %d", notAnonymous, budget, expected)
 		}
 	}
@@ -146,6 +146,6 @@ func TestOnlyAnExperimentCanSignALengthBeyondTheLimit(t *testing.T) {
 func BenchmarkNewChannelBudget(b *testing.B) {
 	parameters := roster.NewDefaultParameters(50_000)
 	for b.Loop() {
-		parameters.NewChannelBudget(50_000, 1)
+		parameters.NewChannelBudget(50_000, roster.RelayMix{Public: 1})
 	}
 }

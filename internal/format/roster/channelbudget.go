@@ -52,19 +52,19 @@ type Cost struct {
 }
 
 // newCost divides evidenceBits among the tips of limit. Colluders can follow the cells of every attempt, and count the copies
-// of each that arrives. Failures reveal the less the more there are, so a tip pays for those once.
-func newCost(limit leak.Limit, evidenceBits float64) Cost {
+// of each that arrives. Failures reveal the less the more there are, so a tip pays for those once, and for the skipped attempts.
+func newCost(limit leak.Limit, evidenceBits, skipShare float64) Cost {
 	cost, bits := Cost{MeanBits: evidenceBits / limit.TipCount}, limit.Bits
 	factor := cost.MeanBits / bits.GetTotal() / limit.Attack.AttemptCount
 	cost.RetryBits, cost.ArrivalBits = factor*(bits.Chains+bits.Traces), factor*(bits.Links+bits.Deadlines)
-	cost.FirstBits = cost.MeanBits - (cost.RetryBits+cost.ArrivalBits)*(limit.Attack.AttemptCount-1)
+	cost.FirstBits = cost.MeanBits - (cost.RetryBits+cost.ArrivalBits)*(limit.Attack.AttemptCount*(1-skipShare)-1)
 	return cost
 }
 
-// NewChannelBudget returns the budget among memberCount members, of which relayShare relay. It takes about 20 ms.
-func (parameters Parameters) NewChannelBudget(memberCount int, relayShare float64) ChannelBudget {
+// NewChannelBudget returns the budget among memberCount members, of which shares relay. It takes about 20 ms, or 100 ms with outbound relays.
+func (parameters Parameters) NewChannelBudget(memberCount int, shares RelayMix) ChannelBudget {
 	created, conversationBits := ChannelBudget{MaxLength: parameters.MaxChannelLength}, -math.Log2(ConversationShare)
-	tree, promised := parameters.NewLeakTree(memberCount), parameters.findPromisedLimit(memberCount, relayShare)
+	tree, promised := parameters.NewLeakTree(memberCount), parameters.findPromisedLimit(memberCount, shares)
 	// The length is convex in the bits of uptime, so its tangent at a conversation is a lower bound. If traces dominate,
 	// it is concave, and the bound is the chord to the point at which a blind guess reaches MaxNamedShare.
 	halvedLength := promised.FindAttemptLimit(MaxNamedShare, ConversationShare/2) / promised.Attack.AttemptCount
@@ -73,20 +73,23 @@ func (parameters Parameters) NewChannelBudget(memberCount int, relayShare float6
 	for index := range eligibleShareCount {
 		limit := promised
 		if index > 0 {
-			network := NewLeakNetwork(memberCount, relayShare, PromisedEligibleShare-float64(index)*eligibleShareStep)
-			limit = leak.FindLimit(tree, network, degradedNamedShare, ConversationShare)
+			limit = FindLeakLimit(tree, ListLeakNetworks(memberCount, shares, PromisedEligibleShare-float64(index)*eligibleShareStep), degradedNamedShare)
 		}
-		created.costs[index], created.burstLimits[index] = newCost(limit, created.Bits-conversationBits), parameters.toBurstLimit(limit)
+		created.costs[index], created.burstLimits[index] = newCost(limit, created.Bits-conversationBits, tree.SkipShare), parameters.toBurstLimit(limit)
 	}
 	created.PromisedCost = created.costs[0]
+	firstHopNetwork := ListLeakNetworks(memberCount, shares, PromisedEligibleShare)[0]
 	if parameters.HasDecoys() {
-		created.SkipShare = leak.ComputeSkipShare(tree, NewLeakNetwork(memberCount, relayShare, PromisedEligibleShare))
+		created.SkipShare = leak.ComputeSkipShare(tree, firstHopNetwork)
 	}
-	// First hops see that a desk was late, and its tip fails. That can name it at once. Two colluding first hops can hide a late round from it.
-	colluderShare := min(ColluderShare/(relayShare*PromisedEligibleShare), 0.9)
-	noticedShare := shape.ComputeBinomial(tree.RootCellCount, 0, colluderShare) + shape.ComputeBinomial(tree.RootCellCount, 1, colluderShare)
+	// First hops see that a desk was late, and its tip fails. That can name it at once. Colluding first hops can hide a late round from it.
+	colluderShare := min(firstHopNetwork.ColluderShare/PromisedEligibleShare, 0.9)
+	noticedShare := 0.0
+	for colluderCount := range parameters.GetMinAcknowledgmentCount() {
+		noticedShare += shape.ComputeBinomial(tree.RootCellCount, colluderCount, colluderShare)
+	}
 	created.lateBits = (created.Bits - conversationBits) / MaxNamedShare / noticedShare
-	created.HasTooFewRelays = created.burstLimits[0] == 0 && parameters.toBurstLimit(parameters.findPromisedLimit(memberCount, 1)) > 0
+	created.HasTooFewRelays = created.burstLimits[0] == 0 && parameters.toBurstLimit(parameters.findPromisedLimit(memberCount, RelayMix{Public: 1})) > 0
 	// An earlier release may have signed a length beyond the limit. Experiments do, to measure channels beyond the promise.
 	if limit := toChannelLimit(promised); created.MaxLength > limit && parameters.NotAnonymous != 0 {
 		created.useFlatCost()
@@ -155,6 +158,7 @@ func (roster *Roster) GetChannelLimit() uint32 { return roster.channelBudget.Max
 func (roster *Roster) deriveChannelBudget() {
 	roster.channelBudget = ChannelBudget{MaxLength: roster.Parameters.MaxChannelLength, Bits: math.Inf(1)}
 	if roster.IsLarge() {
-		roster.channelBudget = roster.Parameters.NewChannelBudget(roster.GetAnonymitySetSize(), float64(roster.RelayCount())/float64(roster.ActiveCount()))
+		counts, memberCount := roster.GetRelayMix(), float64(roster.ActiveCount())
+		roster.channelBudget = roster.Parameters.NewChannelBudget(roster.GetAnonymitySetSize(), RelayMix{counts.Public / memberCount, counts.Outbound / memberCount})
 	}
 }

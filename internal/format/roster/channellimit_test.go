@@ -21,7 +21,7 @@ func TestTreeIsDeeperIfFewMembersRelayUnlessItIsOverridden(t *testing.T) {
 		length := parameters.MaxChannelLength
 		if cmp.Or(err, parameters.Validate()) != nil || parameters.Fanout.LayerCount() != defaults.Fanout.LayerCount()+test.addedLayerCount ||
 			length > previousLength || length < 3 || length != parameters.ComputeChannelLimit(1000, test.relayCount) ||
-			parameters.NewChannelBudget(1000, float64(test.relayCount)/1000).HasTooFewRelays {
+			parameters.NewChannelBudget(1000, roster.RelayMix{Public: float64(test.relayCount) / 1000}).HasTooFewRelays {
 			t.Errorf("%+v gave %+v and the error %v", test, parameters, err)
 		}
 		previousLength = length

@@ -39,6 +39,10 @@ func (parameters Parameters) GetMinCopyCount() int { return int(parameters.MinCo
 // GetMaxCopyCount returns the most copies of such a tree.
 func (parameters Parameters) GetMaxCopyCount() int { return int(parameters.MaxCopyCount) }
 
+// GetMinAcknowledgmentCount returns the first hops that must acknowledge their root cells, or the sender counts the round as
+// late. Fewer colluders cannot hide a late round, and colluders hold all the others in under one round of 20,000.
+func (parameters Parameters) GetMinAcknowledgmentCount() int { return max(parameters.Fanout[0]/4, 2) }
+
 // IsPairLayer reports whether each position of a tree in layer is a pair.
 func (parameters Parameters) IsPairLayer(layer int) bool {
 	return parameters.HasDecoys() && layer >= int(parameters.MergeLayer)

@@ -367,7 +367,7 @@ func TestEachCheck(t *testing.T) {
 		{"pending on a lost disk", "", func(f *fixture) { f.store(3, outbox.StatePending); f.recorders[0].BeginLog(5 * second) }},
 		{"too many copies", "P5 a sender uploaded 200", func(f *fixture) { f.measurements.MaxSenderCopies = 200 }},
 		{"b root cells", "", func(f *fixture) { f.measurements.MaxSenderCopies = f.plan.Parameters.Fanout[0] }},
-		{"one more root cell", "P5 a sender uploaded 11", func(f *fixture) { f.measurements.MaxSenderCopies = 11 }},
+		{"one more root cell", "P5 a sender uploaded", func(f *fixture) { f.measurements.MaxSenderCopies = f.plan.Parameters.Fanout[0] + 1 }},
 		{"answer in an extended drain", "P5 broadcasts that were pending", func(f *fixture) {
 			f.plan.DrainStart, f.plan.DrainLimit = 0, 5
 			f.accept(3)

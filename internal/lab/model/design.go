@@ -83,9 +83,10 @@ func (network Network) getAbsentShare() float64 { return network.OfflineShare * 
 
 // toLeakNetwork lets the monitor leave out as many relays as are offline, whichever it chooses.
 func (network Network) toLeakNetwork() leak.Network {
+	colluderShare := network.AdversaryShare / network.getRelayShare()
 	return leak.Network{
 		DeskCount: float64(network.PeerCount), HonestShare: 1 - network.AdversaryShare, OnlineShare: network.getHonestShare(),
-		ColluderShare: network.AdversaryShare / network.getRelayShare(), OfflineShare: network.OfflineShare,
+		ColluderShare: colluderShare, OutboundColluderShare: colluderShare, OfflineShare: network.OfflineShare,
 		EligibleShare: 1 - network.OfflineShare, HiddenLeafShare: 1 - network.RevealedShare,
 	}
 }

@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	searchedRootCellCounts = []int{6, 8, 9, 10, 12}
+	searchedRootCellCounts = []int{6, 8, 10, 12, 14}
 	searchedMaxCopyCounts  = []uint32{4, 6}
 	searchedThinningLayers = []uint32{5, 6}
 )
