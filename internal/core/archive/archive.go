@@ -53,7 +53,8 @@ type View struct {
 	RetainedFirst chain.Position
 	// IsCurrent: the node has the network's head. HasCaughtUp: it has also fetched the history above the floor.
 	IsCurrent, HasCaughtUp bool
-	IsDiskFailing          bool
+	// IsDiskFailing: the log cannot be written. IsDiskFull, which only the driver can set, says that it lacks space.
+	IsDiskFailing, IsDiskFull bool
 	// DownloadRate is the budget in bytes per second, or 0 for none.
 	DownloadRate float64
 }
@@ -140,6 +141,9 @@ func (archiver *Archiver) updateView() {
 func (archiver *Archiver) Tick(now clock.Local) {
 	archiver.now, archiver.nextTickAt = now, now.Add(idleTickInterval)
 	archiver.updateView()
+	if archiver.view.IsDiskFull {
+		archiver.holder.yieldSpace()
+	}
 	if archiver.view.IsCurrent {
 		archiver.holder.maintainPieces()
 		archiver.backfill.updateSpans()

@@ -221,6 +221,22 @@ func TestFullArchiveKeepsTheNewestRangesWithinItsQuota(t *testing.T) {
 	require.Equal(t, "copies of the first tip", network.countCopies(chain.Range{End: 1}), 0)
 }
 
+func TestHolderYieldsAFullDiskToTheLogAndLaterRepairs(t *testing.T) {
+	network, _ := newTestNetwork(t, 4, nil)
+	network.payloadSize = 2000
+	listed := network.missTips(100*time.Second, 250)
+	holders, _ := piece.NewAssignment(network.Roster).ListHolders(0)
+	holder := network.nodes[holders[0]]
+	fullSize := holder.sumPieceSizes()
+	holder.diskSize = fullSize - 1
+	network.runFor(time.Minute, 0)
+	if size := holder.sumPieceSizes(); size >= fullSize || size < fullSize/2 || len(holder.requests) > 0 {
+		t.Fatalf("the holder has kept %d of %d bytes, and made %d requests", size, fullSize, len(holder.requests))
+	}
+	holder.diskSize, network.now = 0, network.now.Add(time.Hour)
+	network.runUntil(time.Minute, "repair", func() bool { return network.countCopies(listed) == len(holders) })
+}
+
 func TestBackfillCrossesEpochsAndOmitsVoidPositions(t *testing.T) {
 	network, desk := newTestNetwork(t, 10, nil)
 	desk.stop()

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
@@ -17,8 +18,10 @@ const (
 	maxCopiedCount = piece.Length
 	// A full archive first loses the copies beyond protectedCopyCount, and only then its oldest ranges.
 	protectedCopyCount = 8
-	// Repair leaves one part in repairMarginDivisor of the quota, which exceeds a range, so that it fetches nothing that it has just evicted.
-	repairMarginDivisor = 8
+	// Repair leaves repairMargin of the quota, which exceeds a range, so that it fetches nothing that it has just evicted.
+	repairMargin = 32 << 20
+	// A full disk lowers the quota for diskQuotaLifetime.
+	diskQuotaLifetime = time.Hour
 	// maxSmallTipFactor times max_broadcast_rate bounds the listings per second.
 	maxSmallTipFactor = 3
 )
@@ -39,9 +42,11 @@ type holder struct {
 	draft          *piece.Piece
 	draftStartedAt clock.Local
 	// lastCopied is the newest checkpoint in records and draft. It is nil once the floor has passed it.
-	lastCopied   *chain.Checkpoint
-	isRestored   bool
-	pausedWrites clock.Local
+	lastCopied *chain.Checkpoint
+	isRestored bool
+	// No piece is written before writableAt, and diskQuota applies until diskQuotaUntil.
+	writableAt, diskQuotaUntil clock.Local
+	diskQuota                  int64
 }
 
 func (h *holder) restoreRecords(archiver *Archiver) {
@@ -90,7 +95,7 @@ func (h *holder) getRank(number piece.RangeNumber) int {
 }
 
 func (h *holder) isAssigned(number piece.RangeNumber) bool {
-	return h.view.Roster.Parameters.ArchiveS > 0 && h.getRank(number) < h.assignment.CopyCount
+	return h.view.Roster.Parameters.ArchiveS > 0 && h.getQuota() >= piece.UsualMaxSize && h.getRank(number) < h.assignment.CopyCount
 }
 
 func (h *holder) maintainPieces() {
@@ -99,11 +104,15 @@ func (h *holder) maintainPieces() {
 			break
 		}
 	}
+	if h.diskQuotaUntil != 0 && h.now >= h.diskQuotaUntil {
+		h.diskQuotaUntil = 0
+		h.handleAssignment()
+	}
 	h.enforceQuota()
 	if h.view.IsDiskFailing { // The log needs whatever space becomes free.
-		h.pausedWrites = h.now.Add(h.getCopyDelay())
+		h.writableAt = h.now.Add(h.getCopyDelay())
 	}
-	if h.now >= h.pausedWrites && h.discardAbandoned() == nil {
+	if h.now >= h.writableAt && h.discardAbandoned() == nil {
 		h.copyReplicated()
 	}
 }
@@ -151,7 +160,7 @@ func (h *holder) mergePiece(added *piece.Piece) error {
 func (h *holder) replacePiece(written *piece.Piece) error {
 	record := Record{written.GetSpan(), written.GetLastCheckpoint().Time, written.GetSize()}
 	if err := h.Storage.WritePiece(record, written); err != nil {
-		h.pausedWrites = h.now.Add(h.getCopyDelay())
+		h.writableAt = h.now.Add(h.getCopyDelay())
 		return err
 	}
 	index, exists := h.findRecord(getNumber(record))
@@ -276,7 +285,22 @@ func (h *holder) findLeastValued() piece.RangeNumber {
 	return least
 }
 
-func (h *holder) getQuota() int64 { return int64(h.view.Roster.Parameters.ArchiveMiB) << 20 }
+func (h *holder) getQuota() int64 {
+	quota := int64(h.view.Roster.Parameters.ArchiveMiB) << 20
+	if h.now < h.diskQuotaUntil {
+		return min(quota, h.diskQuota)
+	}
+	return quota
+}
+
+// yieldSpace evicts one range, because acceptance needs the log, and the archive has other copies.
+func (h *holder) yieldSpace() {
+	if h.size > 0 {
+		h.diskQuota, h.diskQuotaUntil = h.size-1, h.now.Add(diskQuotaLifetime)
+		h.enforceQuota()
+		h.diskQuota = h.size
+	}
+}
 
 func (h *holder) enforceQuota() {
 	for h.size > h.getQuota() {
@@ -295,7 +319,7 @@ func (h *holder) findTarget(end chain.Position) (target chain.Position) {
 	first := max(h.expiredEnd, floor-min(floor, chain.Position(parameters.ArchiveS)*chain.Position(maxSmallTipFactor*parameters.MaxBroadcastRate)))
 	// evictedNext is nil while the quota has room.
 	var evictedNext *piece.RangeNumber
-	if quota := h.getQuota(); h.size > quota-quota/repairMarginDivisor {
+	if len(h.records) > 0 && h.size > h.getQuota()-repairMargin {
 		evictedNext = new(h.findLeastValued())
 	}
 	for end = min(end, floor); end > first; {
@@ -324,4 +348,4 @@ func (h *holder) applyPiece(fetched *piece.Piece, target chain.Position) error {
 }
 
 // mayRun implements goal.
-func (h *holder) mayRun() bool { return h.now >= h.pausedWrites }
+func (h *holder) mayRun() bool { return h.now >= h.writableAt }

@@ -65,9 +65,11 @@ type testNode struct {
 	// archiver is nil while the node is down.
 	archiver     *archive.Archiver
 	monthlyLimit int64
-	storage      memorylog.ArchiveStorage
-	progress     inbox.Progress
-	transfers    map[archive.TransferID]*testTransfer
+	// diskSize, unless it is 0, is what the log can spare for pieces.
+	diskSize  int
+	storage   memorylog.ArchiveStorage
+	progress  inbox.Progress
+	transfers map[archive.TransferID]*testTransfer
 	// requests are the pieces that it has asked for, and kept has the IDs for each query.
 	requests     []piece.Number
 	kept         map[string][]message.ID
@@ -191,11 +193,18 @@ func (node *testNode) stop() {
 	node.archiver = nil
 }
 
+func (node *testNode) sumPieceSizes() (size int) {
+	for record := range node.storage.Pieces {
+		size += record.Size
+	}
+	return size
+}
+
 func (node *testNode) GetView() archive.View {
 	head := &node.network.getHead().Header
 	return archive.View{
 		Roster: node.network.Roster, Epoch: node.network.signer.Epoch, Head: head, Progress: new(node.progress), RetainedFirst: head.Floor,
-		IsCurrent: true, HasCaughtUp: true,
+		IsCurrent: true, HasCaughtUp: true, IsDiskFull: node.diskSize > 0 && node.sumPieceSizes() > node.diskSize,
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 // openArchive must precede the core's first event.
 func (daemon *daemon) openArchive(self roster.Index, settings config.Node) (err error) {
 	daemon.archive, err = archivehost.Open(archivehost.Config{
-		Self: self, Files: diskio.OS{}, Directory: settings.DataDir, Source: lockedSource{daemon.driver, daemon.driver.core.GetArchiveSource()},
+		Self: self, Files: diskio.OS{}, Directory: settings.DataDir, Source: lockedSource{daemon.driver, daemon.driver.core.GetArchiveSource(), daemon.store.Err},
 		ReadTime: daemon.driver.clock.readTime, CallHolder: daemon.transport.CallHolder, KeepTips: daemon.keepTips, EraseResults: daemon.keeper.EraseSearchResults,
 		DefaultRate: archive.GetDefaultRate(settings.UploadMbitsPerSecond), MonthlyLimit: settings.BackfillMonthlyBytes,
 	})
@@ -49,8 +49,9 @@ func (backend *backend) SearchArchive(query string, since clock.Network) error {
 
 // lockedSource is an archive.Source that holds the driver's mutex for each call.
 type lockedSource struct {
-	driver *driver
-	source archive.Source
+	driver        *driver
+	source        archive.Source
+	getStoreError func() error
 }
 
 func (locked lockedSource) lock() (unlock func()) {
@@ -60,7 +61,9 @@ func (locked lockedSource) lock() (unlock func()) {
 
 func (locked lockedSource) GetView() archive.View {
 	defer locked.lock()()
-	return locked.source.GetView()
+	view := locked.source.GetView()
+	view.IsDiskFull = diskio.IsDiskFull(locked.getStoreError())
+	return view
 }
 
 func (locked lockedSource) ReadCheckpoint(position chain.Position) (*chain.Checkpoint, error) {
