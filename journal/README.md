@@ -7,6 +7,7 @@ The [bugs](bugs/README.md) have an index of their own.
 
 - [A late acceptance names the sender of a chained channel](acceptance-timing.md)
 - [Appointing directories](appointing-directories.md)
+- [An archive of a week, and backfill](archive.md)
 - [Storing checkpoints, and importing an earlier release's log](checkpoint-storage-and-import.md)
 - [Bounding the directories' index](bounded-index.md)
 - [What the checkpoints cost](cost-of-checkpoints.md)
