@@ -16,8 +16,10 @@ type Status struct {
 	NeedsConsent bool `json:"needs_consent"`
 
 	// Index is the node's position in the roster.
-	Index        uint32 `json:"index"`
-	IsRelay      bool   `json:"relay"`
+	Index   uint32 `json:"index"`
+	IsRelay bool   `json:"relay"`
+	// IsStandby: the operator has demoted this relay, and promotes it again once it has been present for long enough.
+	IsStandby    bool   `json:"standby"`
 	MemberCount  int    `json:"member_count"`
 	RosterSerial uint64 `json:"roster_serial"`
 

@@ -22,6 +22,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [A stall of `forward` that did not recur](stall-of-forward.md)
 - [Failed reads, slow reads, the retention clock and the gap table](log-reads-and-retention.md)
 - [Lost logs and missing predecessors](lost-logs.md)
+- [Counting only the relays that are present](counting-present-relays.md)
 - [Telling a minority partition from a healthy network](majority-evidence.md)
 - [Memory under forging](orphan-memory.md)
 - [The outbox and admission on the chain](outbox-on-the-chain.md)
@@ -108,6 +109,8 @@ The [bugs](bugs/README.md) have an index of their own.
 - [A download budget, and skips as exact gaps](download-budget.md)
 - [Joining behind a router](joining-behind-routers.md)
 - [Named API tokens](named-tokens.md)
+- [Moving a relay or the operator's host](moving-hosts.md)
+- [A new network's first directories](first-directories.md)
 - [The operator's tool and joining](operator-and-joining.md)
 - [Warnings without a metric, and a slow `revoke`](operator-warnings.md)
 - [Small packets, source addresses and diagnosis](paths-and-diagnosis.md)

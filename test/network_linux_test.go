@@ -183,8 +183,8 @@ func TestStatusNamesTheCause(t *testing.T) {
 		duplicate.start("node")
 		expectedCodes[original], expectedCodes[duplicate] = client.WarningDuplicateDesk, client.WarningDuplicateDesk
 	}
-	moved.changeIP("delete", moved.primaryIP, "")
-	moved.addSecondIP()
+	moved.setFirewall("input", "tcp dport 7400 drop;") // The service would otherwise list the new address.
+	moved.switchToSecondIP()
 	relays[2].waitUntilWorking(memberCount - 1)
 	revoked.start("node")
 	expectedCodes[narrow], expectedCodes[revoked] = client.WarningMTUTooSmall, client.WarningRevoked

@@ -43,8 +43,9 @@ type Appointment struct {
 	RelayCounts RelayCounts
 	// LocalAddresses is that of Caller.
 	LocalAddresses map[roster.Index]netip.AddrPort
-	Operator       keys.OperatorPrivate
-	Record         Record
+	// Operator is the operator key or a chain.Deputy.
+	Operator chain.EpochSigner
+	Record   Record
 	// ChooseMembers returns the next set, given the present one and the last that had other members, which may be nil.
 	ChooseMembers func(present, previous []roster.Index) ([]roster.Index, error)
 	// DescribeMember names a member in an error.
@@ -97,12 +98,19 @@ func (appointment Appointment) Publish(ctx context.Context) (*chain.Epoch, error
 	}
 }
 
+func (appointment Appointment) getCallSigner() roster.Signer {
+	if deputy, isDeputy := appointment.Operator.(chain.Deputy); isDeputy {
+		return deputy.Signer
+	}
+	return NewOfflineSigner(appointment.Operator.(keys.OperatorPrivate))
+}
+
 func (appointment Appointment) publishEpoch(ctx context.Context) (*chain.Epoch, error) {
 	recorded, err := appointment.Record.Read(appointment.Operator.Public())
 	if err != nil {
 		return nil, err
 	}
-	caller := Caller{appointment.Roster, NewOfflineSigner(appointment.Operator), appointment.Earlier, appointment.LocalAddresses}
+	caller := Caller{appointment.Roster, appointment.getCallSigner(), appointment.Earlier, appointment.LocalAddresses}
 	sample := caller.SampleRelays(sampleSize)
 	survey := caller.SurveyRelays(ctx, slices.Concat(sample, ListMembers(recorded)))
 	if len(survey.listAnswering(sample)) > 0 {
@@ -207,8 +215,8 @@ func (appointment Appointment) collectKeys(ctx context.Context, survey *Survey, 
 		if slices.Contains(members[:index], member) {
 			return nil, fmt.Errorf("%s would be a directory twice", appointment.DescribeMember(member))
 		}
-		if _, isRelay := appointment.Roster.RelayRank(member); !isRelay {
-			return nil, fmt.Errorf("%s cannot be a directory, because roster %d does not list it as a relay", appointment.DescribeMember(member), appointment.Roster.Serial)
+		if !appointment.Roster.IsPublicRelay(member) {
+			return nil, fmt.Errorf("%s cannot be a directory, because roster %d does not list it as a relay with an address", appointment.DescribeMember(member), appointment.Roster.Serial)
 		}
 	}
 	if err := CheckCount(len(members)); err != nil {
@@ -277,6 +285,9 @@ func (appointment Appointment) signEpoch(ctx context.Context, survey *Survey, re
 	sign := chain.SignEpoch
 	if isHandover {
 		sign = chain.SignHandover
+	}
+	if _, isDeputy := appointment.Operator.(chain.Deputy); isDeputy {
+		now = 0 // Its IDs stay below chain.MaxDeputyEpochID.
 	}
 	return sign(appointment.Operator, newEpochID(now, max(survey.Epoch.ID(), recorded.ID())), previous, base, source, directories)
 }
@@ -361,7 +372,7 @@ func (survey *Survey) hasHalfFollowedSince(start clock.Network, relayCount int) 
 			runningCount++
 		}
 	}
-	if calledCount, listedCount := float64(len(survey.errors)), float64(survey.caller.Roster.RelayCount()); calledCount < listedCount {
+	if calledCount, listedCount := float64(len(survey.errors)), float64(survey.caller.Roster.PublicRelayCount()); calledCount < listedCount {
 		// The estimate from a sample is lowered by three standard deviations.
 		runningCount = listedCount * (runningCount/calledCount - 3*math.Sqrt((1-calledCount/listedCount)/(4*calledCount)))
 	}

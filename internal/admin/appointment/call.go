@@ -46,6 +46,8 @@ type Request struct {
 	IndexSpan *chain.Range `json:"index_span,omitempty"`
 	// RegistryChange, if not nil, is for a directory to propose.
 	RegistryChange *chain.RegistryChange `json:"registry_change,omitempty"`
+	// Addresses is an encoded roster.AddressList for the relay to spread.
+	Addresses []byte `json:"addresses,omitempty"`
 	// IsVersionOnly asks for Report.Version alone, and NeedsAbsence for Report.Absence too.
 	IsVersionOnly bool `json:"version_only,omitempty"`
 	NeedsAbsence  bool `json:"needs_absence,omitempty"`
@@ -86,6 +88,8 @@ type Report struct {
 	IsIndexUndecided bool `json:"index_undecided,omitempty"`
 	// Registry is the version that this directory has applied, or nil.
 	Registry *chain.RegistryVersion `json:"registry,omitempty"`
+	// RosterSerial is the highest of which the relay has heard.
+	RosterSerial uint64 `json:"roster_serial,omitempty"`
 	// Version is that of the relay's program.
 	Version string `json:"version,omitempty"`
 	// Absence is the schedule.Absence of the relay's bitmap, or nil if that is not current.
@@ -125,8 +129,7 @@ type Caller struct {
 
 // hasChanged reports whether relay has another key or address in earlier than in the newest roster.
 func (caller Caller) hasChanged(relay roster.Index, earlier *roster.Roster) bool {
-	_, wasRelay := earlier.RelayRank(relay)
-	if _, isRelay := caller.Roster.RelayRank(relay); !isRelay || !wasRelay {
+	if !caller.Roster.CanRelay(relay) || !earlier.CanRelay(relay) {
 		return false
 	}
 	entry, earlierEntry := caller.Roster.Member(relay), earlier.Member(relay)

@@ -103,6 +103,26 @@ func TestUnknownRosterMayListEachMemberWithANewKey(t *testing.T) {
 	}
 }
 
+func TestPromotedStandbysRuleOutNoLossUnderTheEarlierRoster(t *testing.T) {
+	setStandbys := func(members []roster.Member, first, end int) {
+		for index := range members {
+			members[index].IsStandby = index >= first && index < end
+			members[index].IsRelay = !members[index].IsStandby
+		}
+	}
+	network := rostertest.NewNetwork(t, 10, func(_ *roster.Parameters, members []roster.Member) { setStandbys(members, 8, 10) })
+	next := rostertest.SignUpdate(t, network.Operator, network.Roster, func(header *roster.Header, members []roster.Member) []roster.Member {
+		header.ActivationRound += 100
+		setStandbys(members, 6, 8)
+		return members
+	})
+	// Four of the earlier relays must have run, and the two promoted ones may be among the callers.
+	appointment := Appointment{Roster: next, RelayCounts: RelayCounts{}.Add([]*roster.Roster{next, network.Roster})}
+	if count := appointment.findMaxRelayCount(chain.Header{Time: next.GetActivation() - 1}) / 2; count != 6 {
+		t.Errorf("%d relays must have run; expected 6", count)
+	}
+}
+
 func TestHeadThatListsALaterRosterRulesOutNoLoss(t *testing.T) {
 	members := rostertest.NewNetwork(t, 7, nil).Roster
 	for serial, expected := range map[uint64]bool{members.Serial: true, members.Serial + 1: false} {

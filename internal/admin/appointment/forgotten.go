@@ -16,6 +16,9 @@ const epochSpreadTimeout = 20 * time.Second
 // HasOutlasted reports whether the survey's epoch has signed checkpoints long after recorded, which may be nil, should have replaced it.
 func (survey *Survey) HasOutlasted(recorded *chain.Epoch) bool {
 	signedAt := clock.Network(recorded.ID()) * clock.Network(time.Microsecond)
+	if recorded != nil && recorded.ID() <= chain.MaxDeputyEpochID { // Such an ID is no time.
+		signedAt = max(signedAt, recorded.Base.Time)
+	}
 	return survey.Epoch != nil && recorded.ID() > survey.Epoch.ID() && survey.Head.Time.Sub(signedAt) > epochSpreadTimeout
 }
 

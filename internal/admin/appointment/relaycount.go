@@ -55,20 +55,31 @@ func (counts RelayCounts) AddCount(count int, until clock.Network) (kept RelayCo
 func countRelaysBefore(next, earlier *roster.Roster) int {
 	switch earlier.Serial {
 	case next.Serial - 1, next.PreviousSerial:
+		if hasPromotion(next, earlier) {
+			// A standby that has run was in no majority of earlier, so it must not count toward that half.
+			return earlier.RelayCount() + 2*earlier.StandbyCount()
+		}
 		return earlier.RelayCount()
 	case next.Serial - 1 - roster.RestorationSerialGap:
-		return GetUnseenCount(earlier.RelayCount())
+		return GetUnseenCount(earlier.RelayCount() + earlier.StandbyCount())
 	}
 	// A member needs a new key to become a relay.
 	count := 0
 	for member := roster.Index(0); next.Contains(member) || earlier.Contains(member); member++ {
-		_, wasRelay := earlier.RelayRank(member)
-		_, isRelay := next.RelayRank(member)
-		if wasRelay || isRelay || !earlier.Contains(member) || !next.Contains(member) || next.Member(member).Keys.Identity != earlier.Member(member).Keys.Identity {
+		if earlier.CanRelay(member) || next.CanRelay(member) || !earlier.Contains(member) || !next.Contains(member) || next.Member(member).Keys.Identity != earlier.Member(member).Keys.Identity {
 			count++
 		}
 	}
 	return GetUnseenCount(count)
+}
+
+func hasPromotion(next, earlier *roster.Roster) bool {
+	for rank := range next.RelayCount() {
+		if relay := next.Relay(rank); earlier.Contains(relay) && earlier.Member(relay).IsStandby {
+			return true
+		}
+	}
+	return false
 }
 
 // FindMaxSince returns the largest Count that may have been in force after start, or 0.

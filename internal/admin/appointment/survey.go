@@ -67,9 +67,9 @@ func ListMembers(epoch *chain.Epoch) (members []roster.Index) {
 	return members
 }
 
-// SampleRelays returns up to count distinct relays.
+// SampleRelays returns up to count distinct public relays.
 func (caller Caller) SampleRelays(count int) (relays []roster.Index) {
-	for _, rank := range rand.Perm(caller.Roster.RelayCount())[:min(count, caller.Roster.RelayCount())] {
+	for _, rank := range rand.Perm(caller.Roster.PublicRelayCount())[:min(count, caller.Roster.PublicRelayCount())] {
 		relays = append(relays, caller.Roster.Relay(rank))
 	}
 	return relays

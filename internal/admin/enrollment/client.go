@@ -31,11 +31,13 @@ const (
 // Client calls the join service as one member.
 type Client struct {
 	// Source must not change during a call.
-	Source     Source
-	service    Service
-	tlsConfig  *tls.Config
-	httpClient *http.Client
-	lastPath   atomic.Pointer[[2]netip.Addr]
+	Source Source
+	// OtherAddress, if not empty, is dialed beside that of the service, which may have moved there.
+	OtherAddress string
+	service      Service
+	tlsConfig    *tls.Config
+	httpClient   *http.Client
+	lastPath     atomic.Pointer[[2]netip.Addr]
 }
 
 // NewClient returns a Client that accepts only the pinned service. It uses no
@@ -84,6 +86,12 @@ func (client *Client) CheckIn(ctx context.Context) (response CheckInResponse, er
 func (client *Client) SendOffer(ctx context.Context, offer rotation.Offer) error {
 	encoded, _ := json.Marshal(offer) // No field can fail.
 	_, err := client.post(ctx, PathOffer, encoded, MaxMessageSize)
+	return err
+}
+
+// ReportMove asks the operator to list a relay at the IP address from which it calls.
+func (client *Client) ReportMove(ctx context.Context) error {
+	_, err := client.post(ctx, PathMove, nil, MaxMessageSize)
 	return err
 }
 

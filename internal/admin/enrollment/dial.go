@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"sync"
 	"syscall"
 
 	"treecast/internal/host/transport"
@@ -31,16 +33,42 @@ func (client *Client) dialService(ctx context.Context, network string) (*tls.Con
 	} else if client.Source.IsRelay {
 		dialer.Control = addStableSource(dialer.Control)
 	}
-	connection, err := (&tls.Dialer{NetDialer: dialer, Config: client.tlsConfig}).DialContext(
-		ctx,
-		network,
-		client.service.Address,
-	)
+	addresses := []string{client.service.Address}
+	if client.OtherAddress != "" {
+		addresses = append(addresses, client.OtherAddress)
+	}
+	connection, err := dialFirst(ctx, &tls.Dialer{NetDialer: dialer, Config: client.tlsConfig}, network, addresses)
 	if err != nil {
 		return nil, err
 	}
 	client.lastPath.Store(&[2]netip.Addr{getIP(connection.LocalAddr()), getIP(connection.RemoteAddr())})
 	return connection.(*tls.Conn), nil
+}
+
+// dialFirst dials all addresses at once. It returns the first connection, or else the error of the first address.
+func dialFirst(ctx context.Context, dialer *tls.Dialer, network string, addresses []string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connections, errs := make([]net.Conn, len(addresses)), make([]error, len(addresses))
+	var dials sync.WaitGroup
+	for index, address := range addresses {
+		dials.Go(func() {
+			if connections[index], errs[index] = dialer.DialContext(ctx, network, address); errs[index] == nil {
+				cancel()
+			}
+		})
+	}
+	dials.Wait()
+	first := slices.Index(errs, nil)
+	if first < 0 {
+		return nil, errs[0]
+	}
+	for index := first + 1; index < len(addresses); index++ {
+		if errs[index] == nil {
+			_ = connections[index].Close()
+		}
+	}
+	return connections[first], nil
 }
 
 func getIP(address net.Addr) netip.Addr { return address.(*net.TCPAddr).AddrPort().Addr().Unmap() }

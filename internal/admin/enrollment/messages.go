@@ -18,6 +18,7 @@ const (
 	PathCheckIn = "/v1/check-in"
 	PathOffer   = "/v1/onion-key"
 	PathName    = "/v1/name"
+	PathMove    = "/v1/move"
 	PathRoster  = "/v1/roster"
 )
 

@@ -74,6 +74,9 @@ func (operator *Operator) readBackupFiles() (files []backupFile, err error) {
 		} else if recorded != nil {
 			files = append(files, backupFile{appointment.RecordFileName, recorded.Bytes()})
 		}
+		if uptime, err := os.ReadFile(operator.getPath(uptimeFileName)); err == nil { // The service can measure it again.
+			files = append(files, backupFile{uptimeFileName, uptime})
+		}
 		var content bytes.Buffer
 		if _, err := registry.transaction.WriteTo(&content); err != nil {
 			return err

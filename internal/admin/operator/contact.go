@@ -113,6 +113,13 @@ func (monitor *contactMonitor) discardPastContact() {
 	monitor.contact.hasReachedNetwork = monitor.contact.isInNetwork
 }
 
+// recordSurveyedMajority counts as contact. A survey asks every relay, and so shows a majority that is too narrow for the node's samples.
+func (monitor *contactMonitor) recordSurveyedMajority() {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.contact.hasReachedNetwork = monitor.contact.hasReachedNetwork || monitor.contact.hasLastingLink()
+}
+
 // observeStatus implements daemon.Options.ObserveStatus.
 func (monitor *contactMonitor) observeStatus(ctx context.Context, getStatus func() node.Status) {
 	monitor.mutex.Lock()

@@ -282,7 +282,7 @@ func (rows *table) parseRow(fields []string) (Invitee, error) {
 	invitee := Invitee{Name: getField(columnName), Email: getField(columnEmail), Domain: getField(columnDomain)}
 	switch relay := string(normalizeName(getField(columnRelay))); relay {
 	case "":
-	case "yes", "y", "true", "1", "auto":
+	case "yes", "y", "true", "1", "auto", "standby":
 		invitee.IsRelayAllowed = true
 	case "no", "n", "false", "0":
 		invitee.IsRelayBarred = true

@@ -58,6 +58,10 @@ type Desk struct {
 	Entry     *Entry       `json:"entry,omitempty"`
 	Index     roster.Index `json:"index,omitempty"`
 	IsRevoked bool         `json:"revoked,omitempty"`
+	// IsStandby: the service has demoted the relay, which rosters list as a standby.
+	IsStandby bool `json:"standby,omitempty"`
+	// AddressSerial is the least serial of a roster with Entry's address if the desk has moved, and otherwise 0.
+	AddressSerial uint64 `json:"address_serial,omitempty"`
 	// RetiredKeys are the identities of earlier entries, which no recovery lists again.
 	RetiredKeys []keys.IdentityPublic `json:"retired_keys,omitempty"`
 	// SerialBeforeEntry is the last serial that was used before Entry got its identity, or 0 if that is unknown.
@@ -163,7 +167,7 @@ func (desk *Desk) cancelInvitations() {
 
 func (desk *Desk) isMember() bool { return desk.Entry != nil && !desk.IsRevoked }
 
-// IsRelay reports whether rosters list the desk as a relay.
+// IsRelay reports whether rosters list the desk as a relay or a standby.
 func (desk *Desk) IsRelay() bool { return desk.isMember() && desk.Entry.Address.IsValid() }
 
 func (desk *Desk) isDirectory() bool { return desk.Name == directoryName }
@@ -216,7 +220,8 @@ func (registry *registry) activateEntry(desk *Desk, entry Entry) error {
 	}
 	registry.recordReplacement(desk)
 	desk.retireKey(entry.Keys.Identity)
-	desk.WasRelayBeforeEntry, desk.IsRoleUnknown = desk.IsRelay(), false
+	desk.WasRelayBeforeEntry, desk.IsRoleUnknown = desk.IsRelay() && !desk.IsStandby, false
+	desk.IsStandby, desk.AddressSerial = false, 0
 	desk.Entry, desk.Joined, desk.SerialBeforeEntry = &entry, nil, registry.Serial
 	desk.RevisionBeforeEntry, desk.RelayCountBeforeEntry = registry.Revision, registry.RelayCount
 	desk.IsRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = false, false, false

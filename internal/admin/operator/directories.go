@@ -127,6 +127,9 @@ func (operator *Operator) findLocalAddresses(network Network) map[roster.Index]n
 	listed := network.Addresses.Directory
 	settings, err := config.Load(operator.GetNodeConfigFile())
 	if err != nil || listed.Addr().IsLoopback() || transport.IsLocalIP(listed.Addr()) {
+		if network.MoveCount > 0 { // The newest roster may lack that address.
+			return map[roster.Index]netip.AddrPort{directoryIndex: listed}
+		}
 		return nil
 	}
 	ip := settings.ListenAddress.Addr()
@@ -196,23 +199,19 @@ func (operator *Operator) AppointDirectories(ctx context.Context, change Directo
 	if err != nil {
 		return nil, err
 	}
-	return appointment.Appointment{
-		Roster: caller.Roster, Earlier: caller.Earlier, Operator: operatorKey, Record: appointment.Record(operator.path), RebuildsIndex: change.RebuildsIndex,
-		RelayCounts: operator.listPossibleRelayCounts(*operator.loadedNetwork.Load(), caller.Roster), DiscardsHistory: change.DiscardsHistory, IsRevoked: revoked, LocalAddresses: caller.LocalAddresses,
-		DescribeMember: func(member roster.Index) string { return fmt.Sprintf("%q", names.getName(member)) },
-		ReportKeptKey: func(member roster.Index) {
-			if change.ReportKeptKey != nil {
-				change.ReportKeptKey(names.getName(member))
-			}
-		},
-		ChooseMembers: func(present, previous []roster.Index) ([]roster.Index, error) {
-			next, err := change.applyTo(present, previous, members)
-			if index := slices.IndexFunc(next, func(member roster.Index) bool { return revoked[member] }); index >= 0 {
-				return nil, fmt.Errorf("%q is revoked, and cannot be a directory", names.getName(next[index]))
-			}
-			return next, err
-		},
-	}.Publish(ctx)
+	planned := operator.newAppointment(caller, operatorKey, names)
+	planned.RebuildsIndex, planned.DiscardsHistory, planned.IsRevoked = change.RebuildsIndex, change.DiscardsHistory, revoked
+	if change.ReportKeptKey != nil {
+		planned.ReportKeptKey = func(member roster.Index) { change.ReportKeptKey(names.getName(member)) }
+	}
+	planned.ChooseMembers = func(present, previous []roster.Index) ([]roster.Index, error) {
+		next, err := change.applyTo(present, previous, members)
+		if index := slices.IndexFunc(next, func(member roster.Index) bool { return revoked[member] }); index >= 0 {
+			return nil, fmt.Errorf("%q is revoked, and cannot be a directory", names.getName(next[index]))
+		}
+		return next, err
+	}
+	return planned.Publish(ctx)
 }
 
 // applyTo takes the arguments of appointment.Appointment.ChooseMembers, and the indexes of Names, or else of Replaced and Successor.

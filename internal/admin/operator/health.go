@@ -70,6 +70,7 @@ type Health struct {
 	ActivationTime        time.Time `json:"activation_time,omitzero"`
 	MemberCount           int       `json:"member_count"`
 	RelayCount            int       `json:"relay_count"`
+	StandbyCount          int       `json:"standby_count"`
 	FaultBound            float64   `json:"fault_bound"`
 	HasUnpublishedChanges bool      `json:"unpublished_changes"`
 	// HasUnlistedChanges: the chain has yet to list a roster, revocation or cancellation.
@@ -202,6 +203,7 @@ func (server *server) describeHealth() Health {
 	health.HasUnpublishedChanges = hasUnreadChanges || state.revision != state.network.Revision || server.operator.areGrantsOutdated(state.newest)
 	health.HasUnlistedChanges, health.LacksQuorum = state.hasUnlistedChanges(contact.chain), errors.Is(state.obstacle, appointment.ErrNoQuorum)
 	if newest := state.newest; newest != nil {
+		health.StandbyCount = newest.StandbyCount()
 		health.HasSpread = contact.spreadSerial >= newest.Serial
 		health.PublishedSerial, health.ActivationTime = newest.Serial, desk.GetActivationTime(newest.Header)
 		health.MemberCount, health.RelayCount, health.FaultBound = newest.ActiveCount(), newest.RelayCount(), newest.Parameters.FaultBound

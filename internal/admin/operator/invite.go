@@ -103,6 +103,7 @@ func (operator *Operator) issueInvitations(
 			result := Issued{Desk: cmp.Or(desk, &Desk{Name: invitee.Name})}
 			if desk == nil {
 				invitee.applyTo(result.Desk)
+				registry.recordFounder(result.Desk)
 				if err := registry.recordUnknownRevocation(result.Desk); err != nil {
 					return err
 				}

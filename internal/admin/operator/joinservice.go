@@ -28,7 +28,7 @@ func (server *server) newJoinHandler() http.Handler {
 	mux := http.NewServeMux()
 	for path, serve := range map[string]func(*http.Request, keys.IdentityPublic) ([]byte, error){
 		enrollment.PathJoin: server.serveJoin, enrollment.PathCheckIn: server.serveCheckIn, enrollment.PathRoster: server.serveRoster,
-		enrollment.PathOffer: server.serveOffer, enrollment.PathName: server.serveName,
+		enrollment.PathOffer: server.serveOffer, enrollment.PathName: server.serveName, enrollment.PathMove: server.serveMove,
 	} {
 		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
 			var body []byte

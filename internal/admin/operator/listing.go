@@ -103,7 +103,7 @@ func (view chainView) isIndependent() bool {
 type registryExchange func(context.Context, appointment.Caller, *chain.Epoch, *chain.RegistryChange) (chain.RegistryVersion, error)
 
 func (state *publication) newCaller() appointment.Caller {
-	return newCaller(state.network, state.newest, state.earlier, state.localAddresses)
+	return newCaller(state.network, state.newest.WithAddresses(state.addressList), state.earlier, state.localAddresses)
 }
 
 // readListedVersion tries until ctx ends if mayRetry is set. The directories disagree while they apply a change or an epoch.

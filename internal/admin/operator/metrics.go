@@ -22,6 +22,7 @@ func formatMetrics(health Health) (buffer []byte) {
 		{api.TypeGauge, "ready", "1 if the directory node takes broadcasts.", api.ConvertBool(health.IsReady)},
 		{api.TypeGauge, "members", "Members in the newest roster.", float64(health.MemberCount)},
 		{api.TypeGauge, "relays", "Relays in the newest roster.", float64(health.RelayCount)},
+		{api.TypeGauge, "standbys", "Demoted relays in the newest roster.", float64(health.StandbyCount)},
 		{api.TypeGauge, "published_serial", "Serial of the newest roster.", float64(health.PublishedSerial)},
 		{api.TypeGauge, "active_serial", "Serial of the roster in force.", float64(health.SerialInForce)},
 		{api.TypeGauge, "publication_blocked", "1 if changes cannot be published.", hasWarning("publication_blocked")},

@@ -177,7 +177,7 @@ func (operator *Operator) Create(addresses Addresses) (Network, error) {
 	}
 	member, err := operator.createDirectoryNode(network)
 	if err == nil {
-		err = operator.createFirstEpoch(keys.NewOperatorPrivate(operatorSeed))
+		err = errors.Join(operator.createFirstEpoch(keys.NewOperatorPrivate(operatorSeed)), operator.createDeputy(keys.NewOperatorPrivate(operatorSeed)))
 	}
 	if err != nil {
 		return Network{}, err

@@ -49,13 +49,15 @@ func (registry *registry) convertDesks(desks []*Desk) []roster.Member {
 		}
 		member := roster.Member{Keys: keys.MemberPublic(desk.Entry.Keys), IsRevoked: desk.IsRevoked, IsDirectory: desk.isDirectory()}
 		if desk.IsRelay() {
-			member.IsRelay, member.Address, member.Domain = true, desk.Entry.Address, desk.getDomain()
+			member.IsRelay, member.IsStandby = !desk.IsStandby, desk.IsStandby
+			member.Address, member.Domain = desk.Entry.Address, desk.getDomain()
 		}
 		if !desk.IsRevoked {
 			member.ExtraTreeRate = desk.ExtraTreeRate
 		}
 		members[desk.Index] = member
 	}
+	keepMinRelayCount(members)
 	return members
 }
 

@@ -27,8 +27,10 @@ type publication struct {
 	newest *roster.Roster
 	// earlier is the result of listEarlierRosters for newest.
 	earlier []*roster.Roster
-	// localAddresses is the result of findLocalAddresses at the start.
+	// localAddresses is the result of findLocalAddresses at the start, or at the last move of this host.
 	localAddresses map[roster.Index]netip.AddrPort
+	// addressList is the last that the service has signed, or nil.
+	addressList *roster.AddressList
 	// isFirstRun: this process has seen the registry before its first roster.
 	isFirstRun bool
 	// isAlone: this process has taken Network.IsAlone at aloneSince, and has not proven a majority since.
@@ -74,7 +76,10 @@ func (server *server) readRegistry(state *publication) error {
 		state.newest = cmp.Or(newest, state.newest)
 		state.earlier = server.operator.listEarlierRosters(state.newest)
 	}
-	state.network = network
+	if network.Addresses != state.network.Addresses {
+		state.localAddresses = server.operator.findLocalAddresses(network)
+	}
+	state.network, state.addressList = network, server.addressList.Load()
 	state.isFirstRun = !network.IsRestored && (state.isFirstRun || network.Serial == 0)
 	return nil
 }

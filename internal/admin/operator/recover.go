@@ -357,7 +357,7 @@ func (registry *registry) mergeMembers(newest *roster.Roster, isAdopted bool) (R
 		err = registry.suspendForkedMembers(newest, desks, &recovery)
 	}
 	if isAdopted {
-		err = errors.Join(err, registry.applyCancellations(newest, desks, &recovery))
+		err = errors.Join(err, registry.applyCancellations(newest, desks, &recovery), registry.mergeOwnAddress(own.Serial))
 	}
 	registry.mergeRevocations(newest, isAdopted && !lacksRevocation)
 	registry.RestoredRevision = registry.Revision
@@ -435,7 +435,7 @@ func (registry *registry) adoptEntry(desk *Desk, member roster.Member) error {
 	if desk.Entry = new(listed); member.IsRevoked && hasSameKey {
 		desk.Entry.Address = earlierAddress
 	}
-	if member.IsRelay && member.Domain != desk.getDomain() {
+	if desk.IsStandby = member.IsStandby; member.CanRelay() && member.Domain != desk.getDomain() {
 		desk.AdoptedDomain = &member.Domain
 	}
 	return registry.claimEntry(desk, listed)

@@ -117,6 +117,10 @@ type Network struct {
 	MemberCount int `json:"member_count"`
 	// FirstUnspreadIndex starts the indexes that the relays are not known to have, or is 0 until one is assigned after the first roster.
 	FirstUnspreadIndex roster.Index `json:"first_unspread_index,omitempty"`
+	// MoveCount counts the changes of a member's address.
+	MoveCount uint64 `json:"move_count,omitempty"`
+	// FounderNames are those of the first FounderCount desks that were invited.
+	FounderNames []string `json:"founder_names,omitempty"`
 	// Overrides are the parameters that do not follow the defaults.
 	Overrides []Override `json:"overrides"`
 	// NewlySetNames are the parameters that were set while the registry awaited Recover, which keeps their values.

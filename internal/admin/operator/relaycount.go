@@ -23,7 +23,7 @@ func (operator *Operator) recordRelayCounts(registry *registry, signed, newest *
 	}
 	registry.RelayCounts, registry.RelayCountsSerial = operator.addRelayCounts(registry.Network, signed), newest.Serial
 	if mayLackRosters {
-		registry.RelayCounts = registry.RelayCounts.AddCount(appointment.GetUnseenCount(newest.RelayCount()), signed.GetActivation())
+		registry.RelayCounts = registry.RelayCounts.AddCount(appointment.GetUnseenCount(newest.RelayCount()+newest.StandbyCount()), signed.GetActivation())
 	}
 }
 
@@ -47,7 +47,7 @@ func (operator *Operator) listPossibleRelayCounts(network Network, newest *roste
 		// Until Recover has run, newest may be outdated.
 		return counts.AddCount(appointment.UnknownRelayCount, math.MaxInt64)
 	case network.mayLackUnspreadRosters():
-		return counts.AddCount(appointment.GetUnseenCount(newest.RelayCount()), math.MaxInt64)
+		return counts.AddCount(appointment.GetUnseenCount(newest.RelayCount()+newest.StandbyCount()), math.MaxInt64)
 	}
 	return counts
 }

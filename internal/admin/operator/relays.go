@@ -43,7 +43,7 @@ type RelaySurvey struct {
 	HasBitmap bool
 }
 
-// SurveyRelays calls every relay. The result is empty before the first roster.
+// SurveyRelays calls every relay and standby that has an address. The result is empty before the first roster.
 func (operator *Operator) SurveyRelays(ctx context.Context) (RelaySurvey, error) {
 	caller, err := operator.newCaller()
 	if errors.Is(err, errNotStarted) {
@@ -57,10 +57,12 @@ func (operator *Operator) SurveyRelays(ctx context.Context) (RelaySurvey, error)
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
 	permits := make(chan struct{}, maxRelayCallCount)
-	for rank := range caller.Roster.RelayCount() {
+	for relay := range roster.Index(caller.Roster.MemberCount()) {
+		if !caller.Roster.GetListenAddress(relay).IsValid() {
+			continue
+		}
 		permits <- struct{}{}
 		calls.Go(func() {
-			relay := caller.Roster.Relay(rank)
 			report, err := caller.CallRelay(ctx, relay, appointment.Request{IsVersionOnly: true})
 			<-permits
 			mutex.Lock()

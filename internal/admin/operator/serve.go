@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 	"treecast/internal/admin/appointment"
 	"treecast/internal/admin/enrollment"
 	"treecast/internal/admin/rotation"
+	"treecast/internal/core/presence"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/daemon"
 	"treecast/internal/host/desk"
@@ -38,6 +41,8 @@ type ServeOptions struct {
 	ActivationDelay time.Duration
 	// CanaryInterval is the time between canaries, or 0 for none.
 	CanaryInterval time.Duration
+	// SurveyInterval is the time between the surveys of the relays, or 0 for presence.SurveyInterval.
+	SurveyInterval time.Duration
 	// MetricsAddress serves the metrics as well as the default address does, unless it
 	// is the zero value.
 	MetricsAddress netip.AddrPort
@@ -54,6 +59,8 @@ type server struct {
 	startRevision    uint64
 	offers           rotation.Queue
 	waitingRelays    waitingRelays
+	moves            moveLimiter
+	addressList      atomic.Pointer[roster.AddressList]
 	state            atomic.Pointer[publication]
 	certificate      atomic.Pointer[serviceCertificate]
 	relayTestPermits chan struct{}
@@ -67,6 +74,9 @@ type server struct {
 func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error {
 	if delay := options.ActivationDelay; delay != 0 && delay < MinActivationDelay {
 		return fmt.Errorf("the activation delay is %v; expected at least %v", delay, MinActivationDelay)
+	}
+	if options.SurveyInterval = cmp.Or(options.SurveyInterval, presence.SurveyInterval); options.SurveyInterval < MinSurveyInterval {
+		return fmt.Errorf("the survey interval is %v; expected at least %v", options.SurveyInterval, MinSurveyInterval)
 	}
 	if err := operator.checkOwner(); err != nil {
 		return err
@@ -116,13 +126,15 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 		})
 	}
 	workers.Go(func() { server.runPublisher(runCtx) })
+	workers.Go(func() { server.announceAddresses(runCtx) })
 	workers.Go(func() { server.sampleHealth(runCtx) })
 	workers.Go(func() { server.sendCanaries(runCtx) })
 	options.Logger.Info("operator service started", "join_address", addresses.Join, "metrics_address", addresses.GetMetricsAddress())
-	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), desk.AddObserver(daemon.Options{
+	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), desk.AddObserver(desk.AddObserver(daemon.Options{
 		Logger: options.Logger, SendOffer: server.addDirectoryOffer, ObserveStatus: server.monitor.observeStatus,
 		RosterFileChanges: server.rosterFileChanges, RecordPortSurvey: server.health.recordPortSurvey, FetchNameCertificate: server.certifyOwnName,
-	}, server.surveyDirectories))
+		SurveyInterval: options.SurveyInterval,
+	}, server.surveyDirectories), server.followSurveys))
 	if nodeErr != nil && state.newest == nil && state.network.Serial != 0 {
 		nodeErr = fmt.Errorf("%w: %w", errRosterLost, nodeErr)
 	}
@@ -141,7 +153,7 @@ func (operator *Operator) newServer(options ServeOptions) (*server, error) {
 	}
 	state := &publication{matchedAt: server.startedAt}
 	err := server.readRegistry(state)
-	server.startRevision, state.localAddresses = state.network.Revision, operator.findLocalAddresses(state.network)
+	server.startRevision = state.network.Revision
 	server.monitor.contact.chain.epoch, _ = appointment.Record(operator.path).Read(state.network.Operator) // The relays have it too.
 	server.state.Store(state)
 	memberCount := state.countActiveMembers()

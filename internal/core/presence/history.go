@@ -56,18 +56,20 @@ func (measured record) isPartTime() bool  { return measured.absence > maxFullTim
 type History struct {
 	// records is indexed by member.
 	records []record
-	// unchangedCount counts the surveys since one has shown a promotion or a demotion.
+	// unchangedCount counts the surveys since one has lacked a majority, or has shown a promotion or a demotion.
 	unchangedCount int
 }
 
 // AddSurvey records survey, unless at most a third of the members that can relay are present. The operator's node
 // is then probably cut off. A half must count, because the half that stops every evening would never be noticed.
 func (history *History) AddSurvey(survey Survey) {
+	if history.unchangedCount++; !survey.HasMajority() {
+		history.unchangedCount = 0
+	}
 	if candidateCount, presentCount := survey.count(Role.CanRelay); 3*presentCount <= candidateCount {
 		return
 	}
 	history.records = append(history.records, make([]record, max(len(survey)-len(history.records), 0))...)
-	history.unchangedCount++
 	for index, member := range survey {
 		measured := &history.records[index]
 		if !member.Role.CanRelay() {

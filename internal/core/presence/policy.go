@@ -5,7 +5,7 @@
 // Invariants:
 //
 //  1. Only the answers to the operator's own probes count. No bitmap and no claim about another member is an input.
-//  2. A change needs a survey in which most relays were present, both of those in force and of those after it.
+//  2. A change needs minStreak surveys in a row in which most relays in force were present, and most of those after it are.
 //     Present means synced to the replicated height, so a minority changes nothing and each accepted tip keeps a majority of holders.
 //  3. No demotion leaves so few relays that the colluders could be half of them, and none takes a directory.
 //  4. A change promotes and demotes at most a quarter of the relays each, and follows minStreak surveys under the previous one.
@@ -37,7 +37,7 @@ const (
 
 // PlanChange takes the survey that was added last. The caller must discard the result while an earlier change is not in force.
 func (history *History) PlanChange(survey Survey) Change {
-	if history.unchangedCount < minStreak || !survey.HasMajority() {
+	if history.unchangedCount < minStreak {
 		return Change{}
 	}
 	memberCount, _ := survey.count(func(role Role) bool { return role != RoleRevoked })

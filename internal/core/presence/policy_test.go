@@ -134,6 +134,15 @@ func TestMinorityChangesNothing(t *testing.T) {
 	}
 }
 
+func TestRelaysThatReturnLastAfterAPartitionStay(t *testing.T) {
+	network := newNetwork(t, 1000)
+	network.runSurveys(surveysPerHour, isBelow(500))
+	network.runSurveys(5, isBelow(600))
+	if network.runSurveys(surveysPerHour, isBelow(1000)); network.changeCount > 0 {
+		t.Errorf("got %d changes", network.changeCount)
+	}
+}
+
 func TestOutageOfTheOperatorMarksNobody(t *testing.T) {
 	network := newNetwork(t, 1000)
 	network.runSurveys(3*surveysPerDay, isBelow(300))

@@ -91,10 +91,8 @@ func ParseAddressList(encoded []byte, operator keys.OperatorPublic) (*AddressLis
 // Bytes returns the signed encoding. The caller must not modify it.
 func (list *AddressList) Bytes() []byte { return list.encoded }
 
-// HasAddresses reports whether list, which may be nil, has exactly addresses.
-func (list *AddressList) HasAddresses(addresses map[Index]netip.AddrPort) bool {
-	return list == nil && len(addresses) == 0 || list != nil && maps.Equal(list.addresses, addresses)
-}
+// CountAddresses returns the number of members in the list.
+func (list *AddressList) CountAddresses() int { return len(list.addresses) }
 
 // Replaces reports whether version is above that of list, which may be nil.
 func (version AddressListVersion) Replaces(list *AddressList) bool {

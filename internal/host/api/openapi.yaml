@@ -770,6 +770,7 @@ components:
             properties: {code: {type: string}, message: {type: string}}
         index: {type: integer, description: The desk's position in the roster.}
         relay: {type: boolean}
+        standby: {type: boolean, description: The operator has demoted this relay for its uptime or delay.}
         member_count: {type: integer}
         roster_serial: {type: integer, description: That of the roster in force.}
         network_time: {type: string, format: date-time, description: The time that the nodes agree on.}

@@ -56,6 +56,7 @@ func convertStatus(status Status) client.Status {
 		NeedsConsent:         status.NeedsConsent,
 		Index:                uint32(status.Self),
 		IsRelay:              status.IsRelay,
+		IsStandby:            status.IsStandby,
 		MemberCount:          status.MemberCount,
 		RosterSerial:         status.RosterSerial,
 		NetworkTime:          convertTime(status.Time.Network),

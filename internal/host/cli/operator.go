@@ -24,7 +24,8 @@ type operatorCommand struct {
 	Invite           inviteCommand           `cmd:"" help:"Print an invitation for one desk, or for each desk in a CSV file."`
 	List             listCommand             `cmd:"" help:"List the desks."`
 	Revoke           revokeCommand           `cmd:"" help:"Shut desks out, and cancel their invitations."`
-	Rotate           rotateCommand           `cmd:"" help:"Print an invitation with which a desk replaces its key or address, or returns after a revocation."`
+	Rotate           rotateCommand           `cmd:"" help:"Print an invitation with which a desk replaces its key, port or role, or returns after a revocation."`
+	Move             moveCommand             `cmd:"" help:"Give this host a new IP address."`
 	RotateSigningKey rotateSigningKeyCommand `cmd:"" help:"Replace the key that signs rosters. It needs the operator key."`
 	Directories      directoriesCommand      `cmd:"" help:"Show or change the relays that sign checkpoints."`
 	Parameters       parametersCommand       `cmd:"" help:"List the network's parameters."`
@@ -62,8 +63,9 @@ func (command *initCommand) Run(state *operator.Operator) error {
   1. Move %s to safe storage off this host. Only rotate-signing-key and changes of the directories need it.
   2. Let desks reach %s by TCP and UDP, and %s by TCP.
   3. Start "treecast operator serve", and leave it running.
-  4. Invite desks with "treecast operator invite". The network starts once three of them relay.
-  5. Then name 4 or 6 relays with "treecast operator directories appoint". Until then, no tip is accepted while this host is down.
+  4. Invite desks with "treecast operator invite", the ones that you trust most first. The network starts once three of them relay.
+  5. Once three of the first eight have relayed for a day, they become directories beside this host. At most one of those eight may collude.
+     Until then, no tip is accepted while this host is down. To choose sooner or others, run "treecast operator directories appoint".
 Below 1,000 desks the network cannot hide a sender, so each tip needs its sender's consent. In a test network, waive that with "treecast operator set not_anonymous=1".
 `, state.GetOperatorKeyFile(), network.Addresses.Directory, network.Addresses.Join)
 	return nil
@@ -72,6 +74,7 @@ Below 1,000 desks the network cannot hide a sender, so each tip needs its sender
 type serveCommand struct {
 	ActivationDelay time.Duration  `placeholder:"DURATION" help:"Time from a roster's publication to its activation. Default: 20s below 1,000 members, and 15m from there on."`
 	CanaryInterval  time.Duration  `default:"1m" help:"Time between canary broadcasts; 0 sends none."`
+	SurveyInterval  time.Duration  `placeholder:"DURATION" help:"Time between the measurements of the relays. Default: 1m. All times for standbys and the first directories scale with it, so lower it only to rehearse."`
 	MetricsAddress  netip.AddrPort `placeholder:"IP:PORT" help:"Serve the metrics here too, without authentication. They are always on 127.0.0.1 at PORT+2."`
 }
 
@@ -82,7 +85,7 @@ func (command *serveCommand) Run(state *operator.Operator) error {
 	defer output.flushLines()
 	return state.Serve(ctx, operator.ServeOptions{
 		Logger:          slog.New(slog.NewTextHandler(output, nil)),
-		ActivationDelay: command.ActivationDelay, CanaryInterval: command.CanaryInterval, MetricsAddress: command.MetricsAddress,
+		ActivationDelay: command.ActivationDelay, CanaryInterval: command.CanaryInterval, MetricsAddress: command.MetricsAddress, SurveyInterval: command.SurveyInterval,
 	})
 }
 

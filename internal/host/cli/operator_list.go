@@ -39,14 +39,15 @@ type listCommand struct {
 
 // listedDesk is one desk in the output.
 type listedDesk struct {
-	Name     string         `json:"name"`
-	State    operator.State `json:"state"`
-	Index    *roster.Index  `json:"index,omitempty"`
-	IsRelay  bool           `json:"relay"`
-	Address  string         `json:"address,omitempty"`
-	Domain   string         `json:"domain,omitempty"`
-	Email    string         `json:"email,omitempty"`
-	TreeRate int            `json:"tree_rate"`
+	Name      string         `json:"name"`
+	State     operator.State `json:"state"`
+	Index     *roster.Index  `json:"index,omitempty"`
+	IsRelay   bool           `json:"relay"`
+	IsStandby bool           `json:"standby,omitempty"`
+	Address   string         `json:"address,omitempty"`
+	Domain    string         `json:"domain,omitempty"`
+	Email     string         `json:"email,omitempty"`
+	TreeRate  int            `json:"tree_rate"`
 	operator.RelayReport
 	record *operator.Desk
 }
@@ -110,7 +111,7 @@ func (command *listCommand) selectDesks(desks []*operator.Desk, survey operator.
 	for _, record := range desks {
 		desk := listedDesk{
 			Name: record.Name, State: record.GetState(now), IsRelay: record.IsRelay(), Domain: record.DescribeDomain(), Email: record.Email,
-			TreeRate: 1 + int(record.ExtraTreeRate), record: record,
+			TreeRate: 1 + int(record.ExtraTreeRate), IsStandby: record.IsRelay() && record.IsStandby, record: record,
 		}
 		if record.Entry != nil {
 			desk.Index = &record.Index
@@ -164,7 +165,9 @@ func (desk listedDesk) listRegistryCells() []string {
 	if desk.Index != nil {
 		index = strconv.Itoa(int(*desk.Index))
 	}
-	if desk.IsRelay {
+	if desk.IsStandby {
+		relay = "standby"
+	} else if desk.IsRelay {
 		relay = "yes"
 	} else if desk.Index != nil || desk.record.IsRelayBarred {
 		relay = "no"

@@ -41,6 +41,9 @@ func printHealthFigures(health operator.Health) {
 		changes = "some wait for the next roster"
 	}
 	fmt.Printf("Roster:   %d %s, with %d members and %d relays\n", health.PublishedSerial, stage, health.MemberCount, health.RelayCount)
+	if health.StandbyCount > 0 {
+		fmt.Printf("Standby:  %d more relays are demoted, because they are or often were offline, behind or distant\n", health.StandbyCount)
+	}
 	fmt.Printf("Changes:  %s\n", changes)
 	fmt.Printf("Faults:   about %.0f%% of relays are offline or drop cells; the bound is %.0f%%\n", 100*health.FaultShare, 100*health.FaultBound)
 	fmt.Printf("Load:     %.1f broadcasts/s; %.0f%% of submissions admitted\n", health.BroadcastRate, 100*health.AdmissionProbability)

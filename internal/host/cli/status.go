@@ -81,6 +81,8 @@ func printStatus(status client.Status) {
 	role := "a member that does not relay"
 	if status.IsRelay {
 		role = "a relay"
+	} else if status.IsStandby {
+		role = "a relay on standby, because it was offline, behind or distant, or is often so"
 	}
 	fmt.Printf("Node %d is %s.\n", status.Index, health)
 	fmt.Printf("Role:     %s, one of %d members in roster %d\n", role, status.MemberCount, status.RosterSerial)

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"treecast/internal/admin/rotation"
 	"treecast/internal/core/node"
@@ -43,6 +44,10 @@ type Options struct {
 	FetchNameCertificate func(context.Context) ([]byte, error)
 	// IsKeyRefused is that of diagnosis.Config.
 	IsKeyRefused func(context.Context) bool
+	// ReportMove is that of diagnosis.Config.
+	ReportMove func(context.Context)
+	// SurveyInterval is that of node.Config.
+	SurveyInterval time.Duration
 	// RecordPortSurvey is that of diagnosis.Config.
 	RecordPortSurvey func(diagnosis.PortSurvey)
 	// EditWarnings, if not nil, returns the warnings to report in place of the core's.
@@ -134,6 +139,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	nodeConfig.Outbox.AmendedIDs = daemon.conversationLog.RestoreReservations(nodeConfig.Outbox.Records)
 	nodeConfig.TokenScheme = &issuingScheme{Scheme: &rsatoken.Scheme{Transport: member.keys.Transport, Logger: daemon.logger}}
 	daemon.headerFile = &headerFile{files: diskio.OS{}, path: config.KeyFile + headerFileSuffix, logger: daemon.logger}
+	nodeConfig.SurveyInterval = options.SurveyInterval
 	nodeConfig.MixedHeaders = daemon.headerFile.readHeaders()
 	local := newLocalClock(readUptime)
 	var core node.Core = node.New(nodeConfig, local.readTime())
@@ -158,7 +164,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 
 	daemon.diagnoser, err = diagnosis.New(diagnosis.Config{
 		Self: member.self, Key: member.keys.Transport, Network: daemon.transport, Logger: daemon.logger,
-		GetState: daemon.driver.getRosterAndStatus, IsKeyRefused: options.IsKeyRefused, RecordPortSurvey: options.RecordPortSurvey,
+		GetState: daemon.driver.getRosterAndStatus, IsKeyRefused: options.IsKeyRefused, RecordPortSurvey: options.RecordPortSurvey, ReportMove: options.ReportMove,
 		RecordSizeProbe: func(areLost bool) {
 			daemon.driver.runEvent(func(clock.Local) { daemon.driver.core.HandleSizeProbe(areLost) })
 		},

@@ -12,6 +12,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/version"
 )
 
@@ -68,6 +69,13 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 		}
 		daemon.driver.passEpoch(epoch)
 	}
+	if request.Addresses != nil {
+		list, err := roster.ParseAddressList(request.Addresses, operator)
+		if err != nil {
+			return report, err
+		}
+		daemon.driver.runEvent(func(clock.Local) { daemon.driver.core.HandleAddressList(list) })
+	}
 	if request.PausesChain {
 		daemon.driver.runEvent(func(now clock.Local) { daemon.driver.core.PauseChain(now) })
 	}
@@ -87,7 +95,7 @@ func (daemon *daemon) answerOperator(request appointment.Request, operator keys.
 		Held: status.Chain.Holdings.Held, Undecided: status.Chain.Holdings.Undecided, IsIndexUndecided: status.Directory.IsRestoring,
 		IsSigning: status.Directory.IsSigning, IsLeader: status.Directory.IsLeader, Index: status.Directory.Index, Registry: status.Directory.Registry,
 		IsCutOff: !status.HasMajority, CannotReport: status.Directory.CannotReport, Time: status.Time.Network,
-		ComputedHeight: status.Directory.ComputedHeight, ComputedTime: status.Directory.ComputedTime,
+		ComputedHeight: status.Directory.ComputedHeight, ComputedTime: status.Directory.ComputedTime, RosterSerial: status.KnownRosterSerial,
 	}
 	if request.NeedsAbsence && status.HasBitmap {
 		report.Absence = status.Absence

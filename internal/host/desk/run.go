@@ -126,6 +126,7 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 			}
 			return service.FetchNameCertificate(ctx)
 		}
+		options.ReportMove = newMoveReporter(settings, watcher.logger)
 		options.IsKeyRefused = func(ctx context.Context) bool { return isKeyRefused(ctx, settings) }
 		keyRefusals := make(chan uint64)
 		options.KeyRefusals = keyRefusals
@@ -190,10 +191,15 @@ func newServiceClient(settings config.Node, keyFile string) (*enrollment.Client,
 		return nil, err
 	}
 	service := enrollment.Service{Address: settings.JoinAddress, Operator: settings.OperatorKey, MinSerial: settings.JoinMinSerial}
+	var otherAddress string
 	if newest := findNewestRoster(mapStoredRosters(settings)); newest != nil {
-		service.MinSerial = max(service.MinSerial, newest.Serial)
+		service.MinSerial, otherAddress = max(service.MinSerial, newest.Serial), findMovedService(settings.JoinAddress, newest)
 	}
-	return enrollment.NewClient(service, member)
+	created, err := enrollment.NewClient(service, member)
+	if err == nil {
+		created.OtherAddress = otherAddress
+	}
+	return created, err
 }
 
 func isPresent(path string) bool {

@@ -119,8 +119,8 @@ func (observed evidence) describeMissingDatagrams() *node.Warning {
 	if observed.isAgreed(count) && observedIP != observed.relayAddress.Addr() && !observed.isRelayIPLocal {
 		return newWarning(client.WarningAddressChanged, fmt.Sprintf(
 			"the roster lists this relay at %s, but other members see this host at %s; "+
-				"unless this is a second copy of the desk, restore that address, "+
-				"or ask for a new invitation and join again",
+				"the operator's service lists a desk's new address once it reaches the desk's port there, and no longer at the old one; "+
+				"if this lasts, open or forward that port, or stop a second copy of the desk; the operator's own host needs \"treecast operator move\"",
 			observed.relayAddress, observedIP))
 	}
 	return newWarning(client.WarningUDPBlocked, fmt.Sprintf(

@@ -61,6 +61,8 @@ type Config struct {
 	GetState func() (*roster.Roster, node.Status)
 	// IsKeyRefused, if not nil, reports whether the operator's service refuses the node's key.
 	IsKeyRefused func(context.Context) bool
+	// ReportMove, if not nil, is called after each check that finds this relay at another IP address than the listed one.
+	ReportMove func(context.Context)
 	// RecordPortTest, if not nil, gets the result of each test of this relay's own port.
 	RecordPortTest func(isUDPClosed bool)
 	// RecordSizeProbe, if not nil, gets the result of each test of large datagrams.
@@ -120,6 +122,9 @@ func (diagnoser *Diagnoser) Run(ctx context.Context) {
 				found = &rosterCause{*cause, status.RosterSerial}
 			}
 			diagnoser.cause.Store(found)
+			if found != nil && found.Code == client.WarningAddressChanged && diagnoser.ReportMove != nil {
+				diagnoser.ReportMove(ctx)
+			}
 			diagnoser.checkDatagramSize(ctx, members)
 		} else if diagnoser.cause.Store(nil); diagnoser.suspectsNewLoss(ctx, members) {
 			diagnoser.checkDatagramSize(ctx, members)

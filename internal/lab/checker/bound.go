@@ -131,7 +131,7 @@ func (checker *Checker) followsLateCheckpoint(number int) bool {
 func (checker *Checker) canMajorityConfirm(number int, decidedAt time.Duration) bool {
 	relayCount, confirmedCount := 0, 0
 	for peer, planned := range checker.plan.Peers {
-		if !planned.IsRelay() {
+		if !checker.isRelayAt(peer, decidedAt) {
 			continue
 		}
 		recorder, canConfirm := &checker.recorders[peer], planned.IsAdversary
@@ -154,8 +154,8 @@ func (recorder *Recorder) RecordHeadInCut(at time.Duration) {
 // isMinorityCutOff reports whether under half of the relays were cut off throughout span.
 func (checker *Checker) isMinorityCutOff(span interval) bool {
 	relayCount, cutOffCount := 0, 0
-	for peer, planned := range checker.plan.Peers {
-		if planned.IsRelay() {
+	for peer := range checker.plan.Peers {
+		if checker.isRelayAt(peer, span.from) {
 			if relayCount++; checker.recorders[peer].isCutOffThroughout(span) {
 				cutOffCount++
 			}

@@ -78,13 +78,20 @@ func (checker *Checker) dateDecision(number int, placed placement) {
 
 // checkReplication checks the first half of invariant 4.
 func (checker *Checker) checkReplication(report *Report, placements []placement) {
-	margins := make([]int, len(placements))
+	// The proof can be for the roster of the listing, or for that of the replication.
+	margins := make([][2]int, len(placements))
 	forEachInParallel((len(placements)+blockSize-1)/blockSize, func() func(int) {
 		return func(block int) {
 			for peer, planned := range checker.plan.Peers {
-				for number := block * blockSize; planned.IsRelay() && number < min((block+1)*blockSize, len(placements)); number++ {
-					if margins[number]--; planned.IsAdversary || checker.couldConfirm(&checker.recorders[peer], number, placements[number]) {
-						margins[number] += 2
+				for number := block * blockSize; number < min((block+1)*blockSize, len(placements)); number++ {
+					placed, vote := placements[number], -1
+					if planned.IsAdversary || checker.couldConfirm(&checker.recorders[peer], number, placed) {
+						vote = 1
+					}
+					for index, at := range [...]time.Duration{placed.listedAt, placed.replicatedAt} {
+						if checker.isRelayAt(peer, at) {
+							margins[number][index] += vote
+						}
 					}
 				}
 			}
@@ -92,8 +99,8 @@ func (checker *Checker) checkReplication(report *Report, placements []placement)
 	})
 	var found finding
 	for number, placed := range placements {
-		if placed.replicatedBy != nil && !placed.isAmbiguous && margins[number] < 0 {
-			found.add(1, "broadcast %d at %.1f s, with %d more relays lacking it than holding it", number, placed.replicatedAt.Seconds(), -margins[number])
+		if margin := slices.Max(margins[number][:]); placed.replicatedBy != nil && !placed.isAmbiguous && margin < 0 {
+			found.add(1, "broadcast %d at %.1f s, with %d more relays lacking it than holding it", number, placed.replicatedAt.Seconds(), -margin)
 		}
 	}
 	report.addViolation("I4", "broadcasts that counted as replicated while most relays were honest and lacked them", found)

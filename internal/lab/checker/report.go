@@ -57,6 +57,8 @@ type Report struct {
 	NotChecked []Omission `json:"not_checked"`
 	// NotApplied names the settings and faults that the driver ignored.
 	NotApplied []string `json:"not_applied"`
+	// RelayChanges has the promotions and demotions, beginning with those before the run.
+	RelayChanges []RelayChange `json:"relay_changes,omitempty"`
 
 	Outcomes
 	// ChannelsEndedEarly counts the channels that ended before max_channel_length, and whose client continued in a new
@@ -145,8 +147,8 @@ func (checker *Checker) BuildReport(measurements Measurements) *Report {
 		Fanout: plan.Parameters.Fanout, TreesPerRound: plan.Parameters.TreesPerRound,
 		Violations: []Violation{}, NotChecked: []Omission{},
 		NotApplied:       append([]string{}, slices.Concat(plan.NotApplied, checker.listKillOverlaps(), measurements.NotApplied)...),
-		MaxChannelLength: plan.Parameters.MaxChannelLength,
-		WallS:            measurements.Wall.Seconds(), SimulatedS: (measurements.End + plan.WarmUp.Duration()).Seconds(),
+		MaxChannelLength: plan.Parameters.MaxChannelLength, RelayChanges: checker.listRelayChanges(),
+		WallS: measurements.Wall.Seconds(), SimulatedS: (measurements.End + plan.WarmUp.Duration()).Seconds(),
 	}
 	checker.checkInvariants(report)
 	reaches, excesses := checker.computeReaches(), checker.findExcesses()

@@ -19,6 +19,9 @@ func (report *Report) FormatSummary() string {
 		fmt.Sprintf("  deliveries %d: lost %d, late %d, duplicates %d, corrupt %d, reordered %d, gaps %d",
 			report.Deliveries, report.Lost, report.Late, report.Duplicates, report.Corrupt, report.Reordered, report.Gaps),
 	}
+	for _, change := range report.RelayChanges {
+		lines = append(lines, fmt.Sprintf("  from %.0f s: %d relays and %d standbys", change.AtSeconds, change.RelayCount, change.StandbyCount))
+	}
 	if report.ChannelsEndedEarly > 0 {
 		lines = append(lines, fmt.Sprintf("  %d channels ended early, and their clients continued in new ones", report.ChannelsEndedEarly))
 	}

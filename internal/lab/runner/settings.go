@@ -55,6 +55,7 @@ func buildSpec(plan *scenario.Plan) devnet.Spec {
 			*parameters = plan.Parameters
 			for index, planned := range plan.Peers {
 				members[index].Domain, members[index].IsRelay = planned.Host, planned.IsRelay()
+				members[index].IsStandby = planned.IsStandby
 				members[index].ExtraTreeRate = planned.ExtraTreeRate
 				members[index].IsDirectory = planned.IsMonitor
 			}
@@ -97,6 +98,7 @@ func ListNotApplied(plan *scenario.Plan, options Options) []string {
 		{"fault partition", hasFault(scenario.FaultPartition)},
 		{"fault stale_roster", hasFault(scenario.FaultStaleRoster)},
 		{"fault pause", hasFault(scenario.FaultPause) && !canSuspend},
+		{"presence.survey_interval_s", plan.Presence.SurveyInterval > 0},
 		{"control", plan.Control != (scenario.Control{})},
 	} {
 		if setting.isIgnored {

@@ -22,7 +22,7 @@ const (
 func (plan *Plan) appointDirectories() error {
 	candidates := plan.selectPeers(func(index roster.Index) bool {
 		peer := plan.Peers[index]
-		return peer.IsRelay() && !peer.IsAdversary && !peer.IsInitiallyOffline
+		return peer.IsRelay() && !peer.IsAdversary && !peer.IsInitiallyOffline && !peer.IsPartTime
 	})
 	count := chain.MaxDirectoryCount
 	switch {

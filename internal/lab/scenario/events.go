@@ -50,13 +50,16 @@ type timeline struct {
 func (plan *Plan) expandEvents(loadDuration time.Duration) availability {
 	line := timeline{
 		plan: plan, random: rand.New(plan.newSource("events", 0)), outages: make(availability, plan.PeerCount),
-		offline:       plan.selectPeers(func(peer roster.Index) bool { return plan.Peers[peer].IsInitiallyOffline }),
+		offline: plan.selectPeers(func(peer roster.Index) bool {
+			return plan.Peers[peer].IsInitiallyOffline && !plan.Peers[peer].IsPartTime
+		}),
 		hostLostUntil: map[roster.Domain]time.Duration{}, stoppedUntil: make([]time.Duration, plan.PeerCount),
 		directories: plan.Directories,
 	}
 	for _, peer := range line.offline {
 		line.outages[peer] = []outage{{-forever, forever}}
 	}
+	line.addNight()
 	faults := slices.SortedStableFunc(slices.Values(plan.Faults), func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	if plan.Offline.MeanDuration > 0 {
 		swapRate := float64(len(line.offline)) / float64(plan.Offline.MeanDuration)
@@ -87,7 +90,7 @@ func (line *timeline) addChurn(at time.Duration) {
 	}
 	for range maxSampleAttemptCount {
 		stopping := roster.Index(line.random.IntN(line.plan.PeerCount))
-		if !line.isHonestAndRunning(stopping, at) || slices.Contains(line.directories, stopping) {
+		if !line.isHonestAndRunning(stopping, at) || slices.Contains(line.directories, stopping) || line.plan.Peers[stopping].IsPartTime {
 			continue
 		}
 		line.offline[slot] = stopping

@@ -41,6 +41,17 @@ func Load(path string, overrides Overrides) (*Scenario, error) {
 
 // Parse decodes a scenario, fills in defaults, applies overrides and validates the result.
 func Parse(document []byte, overrides Overrides) (*Scenario, error) {
+	scenario, err := parseWithStandbys(document, overrides, 0)
+	if err != nil {
+		return scenario, err
+	}
+	if standbyCount := scenario.countStandbys(); standbyCount > 0 { // The default parameters depend on the relays too.
+		return parseWithStandbys(document, overrides, standbyCount)
+	}
+	return scenario, nil
+}
+
+func parseWithStandbys(document []byte, overrides Overrides, standbyCount int) (*Scenario, error) {
 	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
 	// The default parameters depend on the peer count, which the first pass reads.
 	var firstPass Scenario
@@ -50,7 +61,7 @@ func Parse(document []byte, overrides Overrides) (*Scenario, error) {
 	peerCount := *cmp.Or(overrides.PeerCount, &firstPass.PeerCount)
 	scenario := newDefaultScenario(peerCount)
 	relayCount := int(math.Round(float64(peerCount) * (1 - firstPass.Network.NATShare - firstPass.Network.SlowShare)))
-	if _, err := roster.NewParameters(peerCount, relayCount, func(parameters *roster.Parameters) error {
+	if _, err := roster.NewParameters(peerCount, relayCount-standbyCount, func(parameters *roster.Parameters) error {
 		scenario.Parameters = *parameters
 		err := tomlfile.Decode(document, scenario)
 		*parameters = scenario.Parameters
@@ -99,6 +110,7 @@ func newDefaultScenario(peerCount int) *Scenario {
 		Seed: 1, CipherSuite: CipherSuiteAuto, PeersPerHost: 1, Scale: ScaleNone, WarmUp: 12, DrainLimit: 120,
 		Parameters: roster.NewDefaultParameters(peerCount),
 		Network:    Network{SlowUplinkMbit: 2},
+		Presence:   Presence{NightHours: 14},
 		Clock:      Clock{FarOff: 3600},
 		Adversary:  Adversary{Behavior: BehaviorRelay, Probability: 1},
 	}

@@ -23,6 +23,8 @@ type Plan struct {
 	Peers []Peer
 	// Directories are those of epoch 1, in its order: the first honest relays that are online, on different hosts if possible.
 	Directories []roster.Index
+	// Uptime is the encoded presence.History at the start.
+	Uptime []byte
 	// Submissions is sorted by At and indexed by Number.
 	Submissions []Submission
 	// ChannelCount bounds Submission.Channel.
@@ -49,7 +51,9 @@ type Peer struct {
 	IsMonitor          bool
 	IsAdversary        bool
 	IsInitiallyOffline bool
-	IsSlow             bool
+	// IsPartTime: the peer stops at night. IsStandby is that of its roster.Member in the first roster.
+	IsPartTime, IsStandby bool
+	IsSlow                bool
 	// IsBehindNAT: the peer accepts no inbound connection or unsolicited datagram.
 	IsBehindNAT bool
 	// AccessDelay is the peer's part of a one-way delay. See Plan.GetDelay.
@@ -61,8 +65,8 @@ type Peer struct {
 	DownloadMbitPerSecond float64
 }
 
-// IsRelay returns the peer's relay flag in the roster.
-func (peer Peer) IsRelay() bool { return !peer.IsSlow && !peer.IsBehindNAT }
+// IsRelay returns the peer's relay flag in the first roster.
+func (peer Peer) IsRelay() bool { return !peer.IsStandby && !peer.IsSlow && !peer.IsBehindNAT }
 
 // GetDelay returns the one-way delay between two peers, without jitter.
 func (plan *Plan) GetDelay(from, to roster.Index) time.Duration {

@@ -87,6 +87,7 @@ func (scenario *Scenario) validate(lines keyLines) error {
 		v.require(false, "parameters."+key, "%s", problem)
 	}
 	v.checkEnvironment(scenario)
+	v.checkPresence(scenario)
 	v.require(len(scenario.Phases) > 0, "phase", "is missing; expected at least one [[phase]]")
 	for index, phase := range scenario.Phases {
 		v.checkPhase(fmt.Sprintf("phase[%d].", index+1), phase)

@@ -125,6 +125,9 @@ func (peer *peer) start(state scenario.Disk) {
 		UploadMbitPerSecond:   float64(simulation.plan.Peers[peer.index].UplinkBitsPerSecond) / 1e6,
 		DownloadMbitPerSecond: simulation.plan.Peers[peer.index].DownloadMbitPerSecond,
 	}
+	if simulation.plan.Peers[peer.index].IsMonitor {
+		config.SurveyInterval = simulation.plan.Presence.SurveyInterval.Duration()
+	}
 	if peer.isDirectory {
 		config.Log = directoryLog{peer.disk.log, peer}
 		config.Identity = deriveMemberKeys(simulation.plan, peer.index).Identity

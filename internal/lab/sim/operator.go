@@ -2,11 +2,13 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"treecast/internal/core/node"
+	"treecast/internal/core/presence"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
@@ -29,6 +31,7 @@ const (
 // operator holds the offline key. It acts between two windows, while no peer runs.
 type operator struct {
 	simulation *simulation
+	presenceState
 	// epoch is the last of epochs.
 	epoch  *chain.Epoch
 	epochs []*chain.Epoch
@@ -69,6 +72,7 @@ func newOperator(simulation *simulation) (*operator, error) {
 	return &operator{
 		simulation: simulation, epochs: []*chain.Epoch{first}, epoch: first, planned: planned, repairAt: never,
 		checkpoints: map[chain.Height]*chain.Checkpoint{}, forkHeight: chain.MaxPosition,
+		presenceState: presenceState{uptime: presence.DecodeHistory(plan.Uptime)},
 	}, err
 }
 
@@ -86,7 +90,7 @@ func (operator *operator) checkDirectories(now time.Duration) error {
 	members := operator.listDirectories()
 	relays := operator.listReachable(now, members)
 	operator.publishEpoch(now, relays)
-	if err := operator.publishGrants(now, members); err != nil {
+	if err := errors.Join(operator.publishGrants(now, members), operator.followSurveys(now)); err != nil {
 		return err
 	}
 	// Churn can stop a member of a delayed epoch for good once a later epoch omits it.
@@ -127,9 +131,9 @@ func (operator *operator) listDirectories() (members []roster.Index) {
 }
 
 func (operator *operator) listRelays() []roster.Index {
-	relays := make([]roster.Index, operator.simulation.roster.RelayCount())
+	relays := make([]roster.Index, operator.simulation.rosters.newest.RelayCount())
 	for rank := range relays {
-		relays[rank] = operator.simulation.roster.Relay(rank)
+		relays[rank] = operator.simulation.rosters.newest.Relay(rank)
 	}
 	return relays
 }
@@ -250,7 +254,7 @@ func (operator *operator) isHistoryLost() bool {
 		return count
 	}
 	return countLost(operator.listDirectories()) >= operator.epoch.GetTerm().GetQuorum() &&
-		2*countLost(operator.listRelays()) >= operator.simulation.roster.RelayCount()
+		2*countLost(operator.listRelays()) >= operator.simulation.rosters.newest.RelayCount()
 }
 
 // isBaseWithheld reports whether the epoch's base has an unreplicated position that no honest peer can supply. The real
