@@ -30,7 +30,7 @@ func TestSmallNetworkPublishesNothingAnonymousWithoutConsent(t *testing.T) {
 	// sendWithConsent first runs the command without the flag.
 	sendWithConsent := func(arguments ...string) string {
 		t.Helper()
-		checkCommandRefusal(ctx, t, desk, "too small to hide a sender; that takes at least 1000\nNothing was sent", arguments...)
+		checkCommandRefusal(ctx, t, desk, "too small to hide a sender; that takes at least 250\nNothing was sent", arguments...)
 		if status, err := desk.Client.GetStatus(ctx); !status.NeedsConsent || status.PendingCount > 0 {
 			t.Fatalf("after the refusal of %q, the status is %+v with error %v", arguments, status, err)
 		}

@@ -662,7 +662,6 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip that waited through an outage named its sender by its hour](signed-hour-names-sender.md)
 - [One member could make every node open a file for each of thousands of hours](signed-hours-exhaust-descriptors.md)
 - [The simulator said "kept" while senders forgot their tips](sim-ends-before-sender-restart.md)
-- [A long series of single tips names its desk](single-tips-have-no-budget.md)
 - [When two desks caught up together, the inbox buried the newest tip](site-outage-buries-newest-tip.md)
 - [Partly open: after a plain rotation of the signing key, a merge undid the other roster as a thief's](skipped-roster-is-taken-for-stolen.md)
 - [A desk with a budget could deliver a channel's first tip after its later ones](skips-hide-open-gap.md)

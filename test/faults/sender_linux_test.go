@@ -33,8 +33,8 @@ func TestRestoredSenderForksNoChannel(t *testing.T) {
 			continueChannel(sender, anonymous)
 		}},
 		{Name: "RestoredAfterGrowthTo1000Members", Spec: largeNetwork, IsLong: true, Run: func(network *Network, nodes Group) {
-			for _, isRevoked := range []bool{true, false} {
-				network.PublishRoster(func(_ *roster.Parameters, members []roster.Member) { members[999].IsRevoked = isRevoked })
+			for _, isSmall := range []bool{true, false} {
+				setSmall(network, isSmall)
 			}
 			nodes[10:20].ForEach(func(sender *Node) {
 				sender.Broadcast(anonymous)
@@ -94,6 +94,15 @@ func restoreTwoBackups(backUp func(*Node) func()) func(*Network, Group) {
 // largeNetwork has the rules of 1,000 members.
 var largeNetwork = Spec{Relays: 38, IdleMembers: 962}
 
+// setSmall revokes idle members of largeNetwork until it is too small to hide a sender, or admits them again.
+func setSmall(network *Network, isSmall bool) {
+	network.PublishRoster(func(_ *roster.Parameters, members []roster.Member) {
+		for index := roster.MinAnonymousMemberCount - 1; index < len(members); index++ {
+			members[index].IsRevoked = isSmall
+		}
+	})
+}
+
 // A channel ends only for a cause.
 func TestChannelOutlastsARestart(t *testing.T) {
 	networktest.RunScenarios(t, []Scenario{
@@ -135,8 +144,8 @@ func restartInLargeNetwork(network *Network, nodes Group) {
 	}
 	nodes[10:18].ForEach(restart(syscall.SIGTERM, 0))
 	nodes[18:30].ForEach(restart(syscall.SIGKILL, 2*second))
-	// Below 1,000 members, not even a long outage is charged.
-	network.PublishRoster(func(_ *roster.Parameters, members []roster.Member) { members[999].IsRevoked = true })
+	// Below 250 members, not even a long outage is charged.
+	setSmall(network, true)
 	nodes[30:38].ForEach(restart(syscall.SIGTERM, 30*second))
 }
 

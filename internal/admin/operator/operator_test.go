@@ -254,7 +254,7 @@ func TestUnsetParametersFollowTheNetworksSize(t *testing.T) {
 	}
 	checkParameters(f.publishRoster(), smallNetworkActivationDelay)
 	checkNoError(t, f.update(func(registry *registry) (err error) {
-		for index := range roster.MinAnonymousMemberCount {
+		for index := range 1000 {
 			err = errors.Join(err, registry.activateEntry(&Desk{Name: fmt.Sprint("desk ", index)}, Entry{Keys: enrollment.MemberKeys{Identity: drawSeed()}}))
 		}
 		return err

@@ -99,6 +99,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	warn(node.prober.IsTooDistant(), "delay_too_high", tooDistantReason)
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
+	warn(status.MemberCount >= roster.MinAnonymousMemberCount && node.roster.GetChannelBudget().HasWeakTrees, "network_too_small",
+		fmt.Sprintf("the roster's trees cannot hide a sender among %d members; the operator must publish a roster with this release's defaults", status.MemberCount))
 	warn(node.roster.GetChannelBudget().HasTooFewRelays, "too_few_relays",
 		describeTooFewRelays(node.roster))
 	return status

@@ -52,7 +52,7 @@ type Submission struct {
 	Owner Owner
 	// MayHaveLeft: an earlier process may have sent the same message, so it cannot be cancelled.
 	MayHaveLeft bool
-	// AcceptsExposure: the sender consents to a broadcast that this desk cannot hide. Only the driver reads it.
+	// AcceptsExposure: the sender consents to a broadcast that this desk cannot hide.
 	AcceptsExposure bool
 	// Refusal, if not nil, is the result of a new submission that a ready outbox would store. A repeat still gets its Receipt.
 	Refusal error
@@ -91,6 +91,8 @@ type BusyError struct {
 	RetryAfter time.Duration
 	// IsStarting: only the node's start is in the way, so the driver repeats the submission after RetryAfter instead of refusing it.
 	IsStarting bool
+	// IsSeriesLimit: only the budget of the desk's linked tips is in the way, so the sender's consent overrides the refusal.
+	IsSeriesLimit bool
 }
 
 func (err *BusyError) Error() string { return fmt.Sprintf("busy: %s", err.Reason) }

@@ -15,18 +15,33 @@ import (
 // buildDuration after the start of a round, its root cells leave. It covers the time to build them.
 const buildDuration = 15 * time.Millisecond
 
-// buildMergedTree returns the root cells of the next route. The number of copies is the main noise against first
-// hops, so the work does not depend on it: each cell that might be a copy gets a whole stem, which a decoy leaves at DecoyLayer.
+// buildMergedTree returns the root cells of the next route. The number of copies is the main noise against first hops, so the work depends
+// neither on it nor on a split: each cell that might be a copy gets a whole stem, which a decoy leaves at DecoyLayer, and each merge gets its cells.
 func (relay *Relay) buildMergedTree(present *emission, builder onion.Builder, content Content) []wire.AddressedPacket {
 	parameters, tree := present.Parameters, present.routes[0]
 	present.routes = present.routes[1:]
-	copyCount := parameters.GetMinCopyCount() + relay.random.IntN(parameters.GetMaxCopyCount()-parameters.GetMinCopyCount()+1)
-
-	root := onion.Duty{Round: present.round, Layer: int(parameters.MergeLayer)}
-	mergeCells := builder.BuildMergeCells(root, tree.mergePair, content.Message, present.sampler.SampleChildren, content.Successors...)
+	buildMerge := func(pair []roster.Index, body Content) []wire.AddressedPacket {
+		root := onion.Duty{Round: present.round, Layer: int(parameters.MergeLayer)}
+		return builder.BuildMergeCells(root, pair, body.Message, present.sampler.SampleChildren, body.Successors...)
+	}
+	drawCopyCount := func(maxCount int) int {
+		return parameters.GetMinCopyCount() + relay.random.IntN(maxCount-parameters.GetMinCopyCount()+1)
+	}
+	second, firstCount, secondCount := Content{}, drawCopyCount(parameters.GetMaxCopyCount()), 0
+	if content.Second != nil {
+		second, firstCount, secondCount = *content.Second, drawCopyCount(parameters.GetMaxSplitCopyCount()), drawCopyCount(parameters.GetMaxSplitCopyCount())
+	}
+	mergeCells := buildMerge(tree.mergePairs[:roster.PairSize], content)
+	secondCells := mergeCells
+	if parameters.CanSplitTrees() {
+		secondCells = buildMerge(tree.mergePairs[roster.PairSize:], second)
+	}
 	cells := make([]wire.AddressedPacket, parameters.Fanout[0])
 	for index, path := range tree.paths {
-		if index == copyCount {
+		if index == firstCount {
+			mergeCells = secondCells
+		}
+		if index == firstCount+secondCount {
 			builder.Depth = roster.DecoyLayer
 		}
 		if index < parameters.GetMaxCopyCount() {

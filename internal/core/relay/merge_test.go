@@ -38,6 +38,8 @@ type pairNetwork struct {
 	now    clock.Network
 	// waiting is the content of the next tree of member 0.
 	waiting *message.Message
+	// second, if not nil, splits that tree.
+	second *relay.Content
 	// isDelivered may be nil.
 	isDelivered func(sent wire.AddressedPacket) bool
 	// cellCounts is indexed by layer.
@@ -66,7 +68,9 @@ func newNetworkWithFanout(t *testing.T, fanout shape.Fanout) *pairNetwork {
 			RecordTree:  func(*message.Message) {},
 		}))
 	}
-	network.relays[0].TakeContent = func(relay.Offer) relay.Content { return relay.Content{Message: network.waiting} }
+	network.relays[0].TakeContent = func(relay.Offer) relay.Content {
+		return relay.Content{Message: network.waiting, Second: network.second}
+	}
 	network.now = network.relays[0].Schedule.GetRoundStart(9_000_000_000)
 	return network
 }
@@ -92,6 +96,17 @@ func (network *pairNetwork) sendTip(name string) {
 					network.relays[sent.To].HandleCell(now, roster.Index(from), cell)
 				}
 			}
+		}
+	}
+}
+
+func TestSplitTreeGivesEachBodyHalfOfTheStems(t *testing.T) {
+	network := newPairNetwork(t)
+	for index := range 5 {
+		network.second = &relay.Content{Message: messagetest.NewChannel(network.Roster.NetworkID(), "second").Sign(1, strconv.Itoa(index))}
+		network.sendTip(strconv.Itoa(index))
+		if expected := []int{5, 5, 4, 8, 8, 8}; !slices.Equal(network.cellCounts[1:7], expected) || network.releaseCount != 4 {
+			t.Fatalf("the layers got %v cells and released %d; expected %v and 4", network.cellCounts[1:7], network.releaseCount, expected)
 		}
 	}
 }
@@ -237,7 +252,7 @@ func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {
 	f.Relay = relay.New(config)
 	tip := messagetest.NewChannel(f.Roster.NetworkID(), "a").Sign(1, "tip")
 	f.TakeContent = func(offer relay.Offer) relay.Content {
-		return relay.Content{Message: []*message.Message{nil, tip}[offer.Turn%2]}
+		return []relay.Content{{}, {Message: tip}, {Message: tip, Second: &relay.Content{Message: tip}}}[offer.Turn%3]
 	}
 	firstRound := f.Schedule.GetRound(f.getInstant().Network) + 1
 	for round := firstRound; round < firstRound+30; round++ {
@@ -245,13 +260,13 @@ func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {
 		f.runUntil(start - 1)
 		preparedCount := len(cipher.prepared)
 		f.sent, cipher.sealCount = nil, 0
-		if f.runUntil(start); preparedCount != 54 || len(cipher.prepared) > 0 {
-			t.Fatalf("%d seals were prepared, and %d of them not used; expected all 54 up to the merge, and none", preparedCount, len(cipher.prepared))
+		if f.runUntil(start); preparedCount != 56 || len(cipher.prepared) > 0 {
+			t.Fatalf("%d seals were prepared, and %d of them not used; expected all 56 up to the merge, and none", preparedCount, len(cipher.prepared))
 		}
 		f.runUntil(f.Schedule.GetSlot(round, 1).End)
-		// 6 stems of 8 relays, 2 decoys of 2, and 3 pairs.
-		if cipher.sealCount != 58 || len(f.sent) != 8 {
-			t.Fatalf("a tree took %d seals and has %d root cells; expected 58 and 8", cipher.sealCount, len(f.sent))
+		// 6 stems of 8 relays, 2 decoys of 2, and 3 pairs for each of 2 bodies.
+		if cipher.sealCount != 64 || len(f.sent) != 8 {
+			t.Fatalf("a tree took %d seals and has %d root cells; expected 64 and 8", cipher.sealCount, len(f.sent))
 		}
 		if slices.ContainsFunc(f.sent, func(sent sentCell) bool { return sent.sentAt != start.Add(15*time.Millisecond) }) {
 			t.Fatalf("root cells left from %v after the round's start; expected all at 15 ms", f.sent[0].sentAt.Sub(start))

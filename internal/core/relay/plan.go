@@ -28,7 +28,8 @@ type emission struct {
 
 // route is the relays of one tree, up to its merge.
 type route struct {
-	mergePair []roster.Index
+	// mergePairs has the twins of the merge and, if trees can be split, those of a second body.
+	mergePairs []roster.Index
 	// paths has one for each root cell. The first max_copy_count are stems, and the others end in DecoyLayer.
 	paths [][]roster.Index
 }
@@ -72,8 +73,11 @@ func (relay *Relay) planEmission(round uint64) *emission {
 	}
 	var recipients []roster.Index
 	for range int(generation.Parameters.TreesPerRound) * generation.GetTreeRate(relay.Self) {
-		next := route{mergePair: planned.sampler.SampleMergeRelays()}
-		recipients = append(recipients, next.mergePair...)
+		next := route{mergePairs: planned.sampler.SampleMergeRelays()}
+		if generation.Parameters.CanSplitTrees() {
+			next.mergePairs = append(next.mergePairs, planned.sampler.SampleSiblingPair(next.mergePairs)...)
+		}
+		recipients = append(recipients, next.mergePairs...)
 		for index, firstHop := range planned.sampler.SampleChildren(1, relay.Self) {
 			next.paths = append(next.paths, planned.samplePath(next, index, firstHop))
 			recipients = append(recipients, next.paths[index]...)
@@ -87,7 +91,7 @@ func (relay *Relay) planEmission(round uint64) *emission {
 // samplePath returns the path of the root cell of tree with index.
 func (present *emission) samplePath(tree route, index int, firstHop roster.Index) []roster.Index {
 	if index < present.Parameters.GetMaxCopyCount() {
-		return present.sampler.SampleStem(firstHop, tree.mergePair)
+		return present.sampler.SampleStem(firstHop, tree.mergePairs)
 	}
 	return present.sampler.SamplePath(firstHop, roster.DecoyLayer)
 }

@@ -21,6 +21,7 @@ type account struct {
 	*environment
 	tokenSplit     tokenSplit
 	reviewedBitmap reviewedBitmap
+	series         seriesAccount
 }
 
 // chargeChannel charges the anonymous channel with tag, if there is one.
@@ -61,7 +62,7 @@ func (a *account) chargeAttempt(sent *tip, offer relay.Offer) {
 	if !sent.isAnonymous() || !sent.isInAnonymousChannel() {
 		return
 	}
-	cost := a.Roster.GetChannelBudget().GetCost(a.conditions.Bitmap.AuditLevel().Credit(offer.EligibleShare), a.conditions.LateShare)
+	cost := a.getAttemptCost(offer)
 	bits := cost.RetryBits + a.conditions.ArrivalProbability*cost.ArrivalBits
 	if sent.prepaidBits != 0 { // A corrupt monitor can leave out more of this round's pools than of all relays.
 		bits, sent.prepaidBits = cost.FirstBits-sent.prepaidBits, 0
@@ -72,6 +73,10 @@ func (a *account) chargeAttempt(sent *tip, offer relay.Offer) {
 			charged.ChargeUptime(now, a.Roster, a.conditions.Bitmap)
 		}
 	})
+}
+
+func (a *account) getAttemptCost(offer relay.Offer) roster.Cost {
+	return a.Roster.GetChannelBudget().GetCost(a.conditions.Bitmap.AuditLevel().Credit(offer.EligibleShare), a.conditions.LateShare)
 }
 
 // chargeUnstoredAttempts follows a crash, which loses what was charged since the last write. A channel has one tree per round.

@@ -16,48 +16,76 @@ import (
 // above. Traffic that ignores admission can keep the probability below it for ever.
 const starvationTimeout = 2 * time.Minute
 
-// TakeAttempt returns what the tree of offer carries.
+// TakeAttempt returns what the tree of offer carries. The first attempts of two single tips split it, so that the second waits no round.
 func (sender *Sender) TakeAttempt(offer relay.Offer) relay.Content {
-	sent := sender.selectBurst(offer)
-	if sent == nil {
+	draw := sender.random.Float64()
+	first := sender.selectBurst(offer, draw)
+	if first == nil {
 		return relay.Content{}
 	}
-	sent.burst.lastTurn = offer.Turn
-	sent.burst.sentCount++
-	if sent.burst.sentCount == sent.burst.size {
-		sent.phase = phaseWaiting
-	}
-	content := relay.Content{Message: sent.getContent()}
-	for _, later := range sent.sharers {
-		if !later.IsFinal() {
-			content.Successors = append(content.Successors, later.getContent())
-			later.scheduleDecision(offer.ReleaseAt)
+	budget := sender.Roster.GetChannelBudget()
+	carriers, skipShare := []*tip{first}, budget.SkipShare
+	isLastLane := offer.Lane == sender.Roster.GetTreeRate(sender.Self)-1
+	if isLastLane && first.isOneShot() && first.burstCount == 1 && sender.Roster.Parameters.CanSplitTrees() {
+		if second := sender.startDueBurst(draw, func(e *tip) bool { return e.isOneShot() && e.burstCount == 0 }); second != nil {
+			carriers, skipShare = append(carriers, second), budget.SplitSkipShare
 		}
 	}
-	sent.scheduleDecision(offer.ReleaseAt)
-	if sent.drawSkip() {
-		sent.wasSkipped = true
-		return relay.Content{}
+	carriers = slices.DeleteFunc(carriers, func(sent *tip) bool {
+		sent.advanceBurst(offer)
+		return sent.drawSkip(skipShare)
+	})
+	var content relay.Content
+	for index, sent := range carriers {
+		sender.account.chargeAttempt(sent, offer)
+		sender.account.chargeSeries(sent, offer, []float64{1, budget.SplitCostFactor}[len(carriers)-1])
+		if body := sent.buildBody(); index == 0 {
+			content = body
+		} else {
+			content.Second = &body
+		}
 	}
-	sender.account.chargeAttempt(sent, offer)
 	return content
 }
 
-// drawSkip reports whether cover takes the place of the first attempt of t, which then continues as after a lost one.
-func (t *tip) drawSkip() bool {
-	share := t.Roster.GetChannelBudget().SkipShare
-	return t.burstCount == 1 && share > 0 && t.isAnonymous() && t.random.Float64() < share
+// advanceBurst counts the tree of offer as an attempt of t and its sharers.
+func (t *tip) advanceBurst(offer relay.Offer) {
+	t.burst.lastTurn = offer.Turn
+	t.burst.sentCount++
+	if t.burst.sentCount == t.burst.size {
+		t.phase = phaseWaiting
+	}
+	t.sharers = slices.DeleteFunc(t.sharers, (*tip).IsFinal)
+	for _, later := range t.sharers {
+		later.scheduleDecision(offer.ReleaseAt)
+	}
+	t.scheduleDecision(offer.ReleaseAt)
+}
+
+func (t *tip) buildBody() relay.Content {
+	body := relay.Content{Message: t.getContent()}
+	for _, later := range t.sharers {
+		body.Successors = append(body.Successors, later.getContent())
+	}
+	return body
+}
+
+// drawSkip reports whether cover replaces the first attempt of t, which then continues as after a lost one.
+func (t *tip) drawSkip(share float64) bool {
+	isSkipped := t.burstCount == 1 && share > 0 && t.isAnonymous() && t.random.Float64() < share
+	t.wasSkipped = t.wasSkipped || isSkipped
+	return isSkipped
 }
 
 // selectBurst returns the tip that the tree of offer carries, or nil.
-func (sender *Sender) selectBurst(offer relay.Offer) *tip {
+func (sender *Sender) selectBurst(offer relay.Offer, draw float64) *tip {
 	running := sender.findRunningBurst(offer)
 	// With a merge, a new burst takes turns from those that have begun. Those are neither retried nor
 	// accepted before their last tree, so it must not starve them. Plain trees would show each missed turn.
 	if running != nil && (!sender.hasMerge() || offer.Turn-running.burst.lastTurn > uint64(running.burst.size)) {
 		return running
 	}
-	return cmp.Or(sender.startDueBurst(offer), running)
+	return cmp.Or(sender.startDueBurst(draw, func(e *tip) bool { return e.fitsOffer(offer) }), running)
 }
 
 // findRunningBurst returns the burst that has waited longest for a tree, or nil.
@@ -70,12 +98,9 @@ func (sender *Sender) findRunningBurst(offer relay.Offer) (running *tip) {
 	return running
 }
 
-// startDueBurst starts the oldest due burst that fits offer, and returns its tip or nil.
-func (sender *Sender) startDueBurst(offer relay.Offer) *tip {
-	draw := sender.random.Float64()
-	index := slices.IndexFunc(sender.store.List(), func(e *tip) bool {
-		return e.prepareDueBurst(draw) && e.fitsOffer(offer)
-	})
+// startDueBurst starts the oldest due burst of a tip that isFit accepts, and returns that tip or nil.
+func (sender *Sender) startDueBurst(draw float64, isFit func(*tip) bool) *tip {
+	index := slices.IndexFunc(sender.store.List(), func(e *tip) bool { return isFit(e) && e.prepareDueBurst(draw) })
 	if index < 0 || !sender.conditions.isReady() {
 		return nil
 	}
@@ -84,7 +109,6 @@ func (sender *Sender) startDueBurst(offer relay.Offer) *tip {
 	if sender.hasMerge() {
 		started.sharers = sender.startSuccessors(started, sender.store.List()[index+1:], draw)
 	}
-	started.networkTipCount = sender.Inbox.CountFirstMessages()
 	started.countArrivals()
 	return started
 }
@@ -112,10 +136,8 @@ func (t *tip) startBurst(attemptCount int) {
 // bursts. Their tag or their times link them to it already.
 func (sender *Sender) startSuccessors(first *tip, candidates []*tip, draw float64) (sharers []*tip) {
 	contents := []*message.Message{first.getContent()}
-	isPacked := first.isLinkable && sender.isLinkedByTime(func(e *tip) bool { return e != first && !e.isQueued() })
 	for _, later := range candidates {
-		isLinked := later.Receipt.Tag == first.Receipt.Tag || isPacked && later.isLinkable
-		if !isLinked || !later.prepareDueBurst(draw) && !later.prepareOrphan() {
+		if !later.joinsBodyOf(first) || !later.prepareDueBurst(draw) && !later.prepareOrphan() {
 			continue
 		}
 		if contents = append(contents, later.getContent()); !onion.FitsInCell(contents) {

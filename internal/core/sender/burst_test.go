@@ -15,8 +15,8 @@ import (
 // newMergingFixture has the default parameters of the smallest network with the promise.
 func newMergingFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
-		*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	f.SetRoster(rostertest.NewNetwork(t, largeMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = roster.NewDefaultParameters(largeMemberCount)
 		parameters.RenewableMessages = 0
 	}).Roster)
 	return f
@@ -43,7 +43,7 @@ func (f *fixture) takeBurst(conditions sender.Conditions, maxCount int) (count i
 }
 
 func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
-	limit, growingSizes := int(roster.NewDefaultParameters(roster.MinAnonymousMemberCount).MaxBurstSize), []int{1}
+	limit, growingSizes := int(roster.NewDefaultParameters(largeMemberCount).MaxBurstSize), []int{1}
 	for size := range limit + 1 {
 		growingSizes = append(growingSizes, min(size+1, limit))
 	}
@@ -91,7 +91,7 @@ func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
 }
 
 func TestTreesWithAMergeOverlapOnlyUnderLoss(t *testing.T) {
-	parameters := roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	parameters := roster.NewDefaultParameters(largeMemberCount)
 	for hopSuccess, expected := range map[float64]int{1: 1, 0.9: 1, 0.85: 2, 0.7: int(parameters.MaxBurstSize), 0: int(parameters.MaxBurstSize)} {
 		if actual := parameters.ComputeBurstSize(hopSuccess); actual != expected {
 			t.Errorf("hop success %v gave %d trees; expected %d", hopSuccess, actual, expected)

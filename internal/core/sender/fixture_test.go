@@ -67,9 +67,12 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+// largeMemberCount is the size to which the tests' budgets, holds and deferrals refer.
+const largeMemberCount = 1000
+
 // newAnonymousFixture has a network that is large enough to hide a sender, and long channels.
 func newAnonymousFixture(t *testing.T) *fixture {
-	return newSizedFixture(t, roster.MinAnonymousMemberCount)
+	return newSizedFixture(t, largeMemberCount)
 }
 
 func newSizedFixture(t *testing.T, memberCount int) *fixture {
@@ -135,7 +138,9 @@ func (f *fixture) runUntil(round int) {
 		f.round++
 		f.Inbox.Tick(f.getTime(), true)
 		f.Tick(f.getTime())
-		if sent := f.TakeAttempt(f.buildOffer()).Message; sent != nil {
+		content := f.TakeAttempt(f.buildOffer())
+		for body := &content; body != nil && body.Message != nil; body = body.Second {
+			sent := body.Message
 			f.attemptRounds[sent.ID()] = append(f.attemptRounds[sent.ID()], f.round)
 			f.RecordEmission(f.getTime().Local, sent)
 			if f.sentVersions != nil {

@@ -69,8 +69,8 @@ func TestHourlyRetriesStayWithinTheLeakBudget(t *testing.T) {
 	shed := f.submit("")
 	f.runUntil(24 * roundsPerHour)
 	hourCount := len(slices.CompactFunc(f.attemptRounds[shed.ID()], func(a, b int) bool { return a/roundsPerHour == b/roundsPerHour }))
-	withDefaults := rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
-		*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	withDefaults := rostertest.NewNetwork(t, largeMemberCount, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = roster.NewDefaultParameters(largeMemberCount)
 	}).Roster
 	var violation error
 	if bits, budget := float64(hourCount)*roster.SlowUptimeBits, withDefaults.GetChannelBudget().Bits; bits > budget {

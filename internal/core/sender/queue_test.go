@@ -27,7 +27,7 @@ func TestOnlyBroadcastsOfOneChannelShareAWindow(t *testing.T) {
 	for _, queued := range []struct {
 		channel string
 		size    int
-	}{{"a", 2000}, {"b", 9}, {"", 9}, {"", 9}, {"a", 2000}, {"b", 9}, {"a", 2000}, {"a", 9}} {
+	}{{"a", 2000}, {"b", 9}, {"", 9}, {"c", 9}, {"a", 2000}, {"b", 9}, {"a", 2000}, {"a", 9}} {
 		f.stage(outbox.Submission{Payload: make([]byte, queued.size), Channel: queued.channel})
 	}
 	f.store()

@@ -10,14 +10,13 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
-	"treecast/internal/format/roster"
 )
 
 // maxDeferralRounds is that among 1,000 members.
 const maxDeferralRounds = 72*roundsPerHour/10 + treeRounds + 2*retryRounds
 
 func newRenewingFixture(t *testing.T) *fixture {
-	return newSizedRenewingFixture(t, roster.MinAnonymousMemberCount)
+	return newSizedRenewingFixture(t, largeMemberCount)
 }
 
 func newSizedRenewingFixture(t *testing.T, memberCount int) *fixture {

@@ -63,8 +63,9 @@ func (sender *Sender) addTip(added *tip) {
 	if added.Message != nil {
 		added.hourBeforeEpoch = added.Message.Hour()
 	}
-	added.networkTipCount = sender.Inbox.CountFirstMessages()
-	added.isLinkable = added.isOneShot() && sender.isSubmissionLinkable()
+	if added.isInSeries() && !added.IsFinal() {
+		added.seriesRole = sender.account.findSeriesRole(sender.account.listQueued())
+	}
 	sender.store.Add(added)
 }
 

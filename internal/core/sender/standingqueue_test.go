@@ -39,8 +39,8 @@ func TestQueueInOneLaneCausesNoRefusalInTheOthers(t *testing.T) {
 		isRefused     bool
 	}{{7, inChannel, single, false}, {7, single, inChannel, false}, {7, inChannel, inOtherChannel, true}, {7, single, single, true}, {0, inChannel, single, true}} {
 		f := newFixture(t)
-		f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
-			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+		f.SetRoster(rostertest.NewNetwork(t, largeMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
+			*parameters = roster.NewDefaultParameters(largeMemberCount)
 			parameters.MaxChannelLength, parameters.NotAnonymous, members[f.Self].ExtraTreeRate = 45, 1, test.extraTreeRate
 		}).Roster)
 		conditions := ready

@@ -49,7 +49,7 @@ func (sender *Sender) Submit(now clock.Network, submission outbox.Submission) (o
 	if err != nil {
 		return outbox.Receipt{}, err
 	}
-	if err := cmp.Or(sender.checkArrivalLimit(channel), sender.checkCapacity(now, channel, submission), submission.Refusal); err != nil {
+	if err := cmp.Or(sender.checkArrivalLimit(channel), sender.checkCapacity(now, channel, submission), submission.Refusal, sender.account.checkSeries(channel, submission)); err != nil {
 		return outbox.Receipt{}, err
 	}
 	if submission.Seed != nil && channel.Last.Sequence == 0 {

@@ -30,10 +30,6 @@ type tip struct {
 	*environment
 	// transmission is zero once the tip is final.
 	transmission
-	// networkTipCount is Inbox.CountFirstMessages at its latest burst, or else when the tip was added.
-	networkTipCount uint64
-	// isLinkable: it is a one-shot tip that its time may link to earlier ones (linkable.go).
-	isLinkable bool
 	// beforeAcceptance is the tip as it was before an acceptance that is not stored yet, or nil.
 	beforeAcceptance *tip
 }
@@ -43,6 +39,10 @@ type transmission struct {
 	phase      phase
 	decideAt   clock.Local
 	acceptance acceptanceTimer
+
+	seriesRole
+	// isCharged: chargeSeries has counted it.
+	isCharged bool
 
 	burst      burst
 	burstCount int

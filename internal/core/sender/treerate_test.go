@@ -17,8 +17,8 @@ func TestAnonymousChannelUsesOneTreeOfATurn(t *testing.T) {
 		expected int
 	}{{"a", false, 1}, {"", false, treeRate}, {"", true, 1}} {
 		f := newFixture(t)
-		f.SetRoster(rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
-			*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+		f.SetRoster(rostertest.NewNetwork(t, largeMemberCount, func(parameters *roster.Parameters, members []roster.Member) {
+			*parameters = roster.NewDefaultParameters(largeMemberCount)
 			parameters.RenewableMessages = 0
 			members[f.Self].ExtraTreeRate = treeRate - 1
 		}).Roster)

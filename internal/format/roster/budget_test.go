@@ -16,7 +16,7 @@ import (
 )
 
 func TestChannelLimitFollowsTheSizeAndTheTree(t *testing.T) {
-	for memberCount, minLength := range map[int]uint32{1000: 15, 10_000: 26, 50_000: 35} {
+	for memberCount, minLength := range map[int]uint32{250: 6, 1000: 15, 10_000: 26, 50_000: 35} {
 		parameters := roster.NewDefaultParameters(memberCount)
 		if parameters.MaxChannelLength < minLength {
 			t.Errorf("%d members have the limit %d; expected at least %d", memberCount, parameters.MaxChannelLength, minLength)
@@ -54,7 +54,7 @@ func TestChannelsThatTheAccountPaysForKeepThePromise(t *testing.T) {
 		memberCount                           int
 		relayShare, eligibleShare, uptimeBits float64
 	}{
-		{1000, 1, 0.9, 0}, {5000, 1, 0.9, 0}, {50_000, 1, 0.9, 0},
+		{250, 1, 0.9, 0}, {250, 1, 0.9, roster.SlowUptimeBits}, {1000, 1, 0.9, 0}, {5000, 1, 0.9, 0}, {50_000, 1, 0.9, 0},
 		{1000, 1, 0.9, roster.SlowUptimeBits}, {5000, 1, 0.9, 0.08}, {50_000, 1, 0.9, 0.05}, {50_000, 1, 0.9, roster.SlowUptimeBits},
 		{1000, 0.9, 0.9, 0}, {50_000, 0.9, 0.85, 0}, {1000, 0.75, 0.9, 0.1}, {50_000, 0.75, 0.9, 0},
 		{1000, 1, 0.75, 0}, {50_000, 1, 0.8, 0}, {50_000, 1, 0.7, roster.SlowUptimeBits}, {50_000, 1, 0.65, 0},

@@ -10,6 +10,9 @@ import (
 // SlowUptimeBits is what one broadcast reveals if other members are offline for each broadcast.
 var SlowUptimeBits = -math.Log2(OnlineHonestShare)
 
+// conversationBits is what the sender's uptime reveals in a whole conversation.
+var conversationBits = -math.Log2(ConversationShare)
+
 // A ChannelBudget has limits for eligibleShareCount shares of eligible relays, from PromisedEligibleShare down to a half.
 const (
 	eligibleShareCount = 5
@@ -18,6 +21,8 @@ const (
 	degradedNamedShare = 0.045
 	// tangentShare makes uptime a little more expensive, which keeps the promise at paces between a conversation and a slow channel.
 	tangentShare = 0.93
+	// splitMargin covers what the two bodies of a split tree show together: more copies than usual, and one set of drops.
+	splitMargin = 1.15
 )
 
 // ChannelBudget expresses the leak budget in one unit, so that a channel needs a single account. A bit
@@ -29,10 +34,12 @@ type ChannelBudget struct {
 	Bits float64
 	// PromisedCost applies to a punctual desk while only the offline tenth is left out.
 	PromisedCost Cost
-	// HasTooFewRelays: even a single tip may exceed MaxNamedShare, but it would not if all members relayed.
-	HasTooFewRelays bool
+	// HasTooFewRelays: even a single tip may exceed MaxNamedShare, but it would not if all members relayed. HasWeakTrees: it would even then.
+	HasTooFewRelays, HasWeakTrees bool
 	// SkipShare of the first attempts are sent as cover, so that a retry does not show that first hops caused it.
 	SkipShare float64
+	// SplitSkipShare is SkipShare for each body of a split tree, which costs SplitCostFactor times as much as a whole tree.
+	SplitSkipShare, SplitCostFactor float64
 
 	// costs and burstLimits are indexed by the steps below PromisedEligibleShare.
 	costs       [eligibleShareCount]Cost
@@ -63,7 +70,7 @@ func newCost(limit leak.Limit, evidenceBits, skipShare float64) Cost {
 
 // NewChannelBudget returns the budget among memberCount members, of which shares relay. It takes about 20 ms, or 100 ms with outbound relays.
 func (parameters Parameters) NewChannelBudget(memberCount int, shares RelayMix) ChannelBudget {
-	created, conversationBits := ChannelBudget{MaxLength: parameters.MaxChannelLength}, -math.Log2(ConversationShare)
+	created := ChannelBudget{MaxLength: parameters.MaxChannelLength}
 	tree, promised := parameters.NewLeakTree(memberCount), parameters.findPromisedLimit(memberCount, shares)
 	// The length is convex in the bits of uptime, so its tangent at a conversation is a lower bound. If traces dominate,
 	// it is concave, and the bound is the chord to the point at which a blind guess reaches MaxNamedShare.
@@ -82,6 +89,13 @@ func (parameters Parameters) NewChannelBudget(memberCount int, shares RelayMix) 
 	if parameters.HasDecoys() {
 		created.SkipShare = leak.ComputeSkipShare(tree, firstHopNetwork)
 	}
+	if created.SplitCostFactor = 1; parameters.CanSplitTrees() {
+		split := tree
+		split.MaxCopyCount = parameters.GetMaxSplitCopyCount()
+		created.SplitSkipShare = leak.ComputeSkipShare(split, firstHopNetwork)
+		splitLimit := FindLeakLimit(split, ListLeakNetworks(memberCount, shares, PromisedEligibleShare), MaxNamedShare)
+		created.SplitCostFactor = splitMargin * max(promised.TipCount/splitLimit.TipCount, 1)
+	}
 	// First hops see that a desk was late, and its tip fails. That can name it at once. Colluding first hops can hide a late round from it.
 	colluderShare := min(firstHopNetwork.ColluderShare/PromisedEligibleShare, 0.9)
 	noticedShare := 0.0
@@ -90,6 +104,7 @@ func (parameters Parameters) NewChannelBudget(memberCount int, shares RelayMix) 
 	}
 	created.lateBits = (created.Bits - conversationBits) / MaxNamedShare / noticedShare
 	created.HasTooFewRelays = created.burstLimits[0] == 0 && parameters.toBurstLimit(parameters.findPromisedLimit(memberCount, RelayMix{Public: 1})) > 0
+	created.HasWeakTrees = created.burstLimits[0] == 0 && !created.HasTooFewRelays
 	// An earlier release may have signed a length beyond the limit. Experiments do, to measure channels beyond the promise.
 	if limit := toChannelLimit(promised); created.MaxLength > limit && parameters.NotAnonymous != 0 {
 		created.useFlatCost()
@@ -134,6 +149,9 @@ func (channels *ChannelBudget) GetBurstLimit(eligibleShare float64) int {
 	previous, next := float64(channels.burstLimits[index-1]), float64(channels.burstLimits[index])
 	return max(int(math.Pow(previous, weight)*math.Pow(next, 1-weight)+1e-6), 1)
 }
+
+// GetConversationBits returns what a conversation may spend apart from uptime.
+func (channels *ChannelBudget) GetConversationBits() float64 { return channels.Bits - conversationBits }
 
 // GetSlowBits returns the charge for a broadcast whose attempts and uptime nobody has measured.
 func (channels *ChannelBudget) GetSlowBits() float64 {

@@ -39,6 +39,14 @@ func (parameters Parameters) GetMinCopyCount() int { return int(parameters.MinCo
 // GetMaxCopyCount returns the most copies of such a tree.
 func (parameters Parameters) GetMaxCopyCount() int { return int(parameters.MaxCopyCount) }
 
+// CanSplitTrees reports whether a tree can carry two bodies, each with at most half of its stems.
+func (parameters Parameters) CanSplitTrees() bool {
+	return parameters.HasDecoys() && parameters.GetMaxSplitCopyCount() >= parameters.GetMinCopyCount()
+}
+
+// GetMaxSplitCopyCount returns the most copies of each body of a split tree.
+func (parameters Parameters) GetMaxSplitCopyCount() int { return parameters.GetMaxCopyCount() / 2 }
+
 // GetMinAcknowledgmentCount returns the first hops that must acknowledge their root cells, or the sender counts the round as
 // late. Fewer colluders cannot hide a late round, and colluders hold all the others in under one round of 20,000.
 func (parameters Parameters) GetMinAcknowledgmentCount() int { return max(parameters.Fanout[0]/4, 2) }

@@ -66,7 +66,7 @@ func (command *initCommand) Run(state *operator.Operator) error {
   4. Invite desks with "treecast operator invite", the ones that you trust most first. The network starts once three of them relay.
   5. Once three of the first eight have relayed for a day, they become directories beside this host. At most one of those eight may collude.
      Until then, no tip is accepted while this host is down. To choose sooner or others, run "treecast operator directories appoint".
-Below 1,000 desks the network cannot hide a sender, so each tip needs its sender's consent. In a test network, waive that with "treecast operator set not_anonymous=1".
+Below 250 desks the network cannot hide a sender, so each tip needs its sender's consent. In a test network, waive that with "treecast operator set not_anonymous=1".
 `, state.GetOperatorKeyFile(), network.Addresses.Directory, network.Addresses.Join)
 	return nil
 }

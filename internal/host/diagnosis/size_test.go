@@ -16,7 +16,7 @@ import (
 	"treecast/internal/testutil/rostertest"
 )
 
-// isLossReported loses the large datagrams of a working desk among 1,000 members from start until end, and
+// isLossReported loses the large datagrams of a working desk in a large network from start until end, and
 // reports whether its core has been told by end. It fails the test unless the report is withdrawn later.
 func isLossReported(t *testing.T, start, end time.Duration) (isReported bool) {
 	network := rostertest.NewNetwork(t, roster.MinAnonymousMemberCount, nil)

@@ -130,7 +130,7 @@ func (outcomes *Outcomes) add(record *broadcast) {
 		outcomes.Submitted++
 	}
 	refusalCounts := [...]*int{
-		RefusalBusy: &outcomes.Busy, RefusalChannelExhausted: &outcomes.ChannelExhausted,
+		RefusalBusy: &outcomes.Busy, RefusalSeriesLimit: &outcomes.Busy, RefusalChannelExhausted: &outcomes.ChannelExhausted,
 		RefusalStorage: &outcomes.RefusedOther, RefusalInvalid: &outcomes.RefusedOther, RefusalExpired: &outcomes.RefusedOther,
 	}
 	counts := [...]*int{

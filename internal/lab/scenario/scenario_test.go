@@ -78,7 +78,7 @@ func TestOverridesAndScaling(t *testing.T) {
 	const document = "peers = 10000\npeers_per_host = 400\nscale = \"rate\"\n[parameters]\nbatch_size = 16\nfanout = [3, 3]\n" + onePhase
 	plan := mustExpand(t, document, Overrides{PeerCount: new(250)})
 	expected := roster.NewDefaultParameters(250)
-	expected.BatchSize, expected.Fanout = 16, shape.Fanout{3, 3}
+	expected.BatchSize, expected.Fanout, expected.MergeLayer, expected.ThinningLayer = 16, shape.Fanout{3, 3}, 0, 0
 	if !reflect.DeepEqual(plan.Parameters, expected) || plan.PeersPerHost != 10 || plan.CipherSuite != CipherSuiteReal {
 		t.Errorf("the scaled scenario is %+v", plan.Scenario)
 	}

@@ -111,7 +111,10 @@ func (peer *peer) submitWaiting() {
 }
 
 func classifyRefusal(err error) checker.Refusal {
-	if _, isBusy := errors.AsType[*outbox.BusyError](err); isBusy {
+	if busy, isBusy := errors.AsType[*outbox.BusyError](err); isBusy {
+		if busy.IsSeriesLimit {
+			return checker.RefusalSeriesLimit
+		}
 		return checker.RefusalBusy
 	}
 	if errors.Is(err, outbox.ErrChannelExhausted) {
