@@ -70,6 +70,8 @@ type Annotation struct {
 	Kind Kind `json:"kind,omitempty"`
 	// TipID is the tip that this entry amends. It is empty if the node does not store that tip.
 	TipID string `json:"tip_id,omitempty"`
+	// AmendedTag is the Tag of that tip.
+	AmendedTag string `json:"tip_tag,omitempty"`
 	// IsUnmatched marks an amendment that passes a Filter only by HasAllAmendments, or because the node lacks its tip. Discard it unless you have a tip with its AuthorKey.
 	IsUnmatched bool `json:"is_unmatched,omitempty"`
 	// Status and Amendment are set in an amended tip, and in a correction that a later amendment supersedes.

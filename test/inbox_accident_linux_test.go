@@ -290,10 +290,11 @@ func TestInboxKeepsThePositionAtAnUnmuteAndABanner(t *testing.T) {
 	f.openPage()
 	f.activateControl("#tips > :nth-child(30) [data-action=mute]")
 	f.waitForText("#tips", "is muted")
-	const row = "#tips > :nth-child(29)"
+	const row = "#marked"
+	f.markTip("filler 11")
 	top := f.readTop(row)
 	evaluateScript[chromedp.Void](f.browser, `document.querySelector('#mutes button').click()`)
-	f.waitForText("#show-newest", "Show the newest")
+	f.waitForText("#tips > :nth-child(30)", "filler 10")
 	f.proxy.setInterceptor("", func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
 	f.waitForText("#health", "Not connected")
 	evaluateScript[chromedp.Void](f.browser, `new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(() => resolve())))`)

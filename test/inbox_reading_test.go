@@ -41,6 +41,7 @@ func (idleBackend) ListChannels(context.Context) ([]outbox.ChannelSummary, error
 type readingFixture struct {
 	*browser
 	log   inbox.Log
+	store *store.Store
 	desk  devnet.Node
 	proxy *apiProxy
 }
@@ -61,7 +62,7 @@ func startLogServer(t *testing.T) readingFixture {
 	server := apitest.StartServer(t, token, api.NewHandler(token, t.TempDir(), idleBackend{}, opened))
 	address := netip.MustParseAddrPort(server.Listener.Addr().String())
 	desk := devnet.Node{Config: config.Node{APIAddress: address, APIToken: token}, Client: client.New(server.URL, token)}
-	return readingFixture{log: opened.Log(), desk: desk, proxy: startAPIProxy(t, desk)}
+	return readingFixture{log: opened.Log(), store: opened, desk: desk, proxy: startAPIProxy(t, desk)}
 }
 
 // appendTips gives each text its own channel, and returns the last tag once readers can see it.

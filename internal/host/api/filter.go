@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"net/url"
+	"slices"
 
 	"treecast/client"
 	"treecast/internal/format/message"
@@ -21,6 +22,8 @@ type entryFilter struct {
 	// query is the conjunction of fixedQuery and the query of the watch, if watchName is not empty.
 	query, fixedQuery query.Query
 	watchName         string
+	// tipIDs are the messages that the watch selects apart from query.
+	tipIDs []message.ID
 	// tag is empty, a message.Tag, or the half of one that "treecast tail" prints.
 	tag []byte
 	// omitsUnknownTips: an amendment whose tip is not stored matches only by its own text.
@@ -89,9 +92,17 @@ func (filter *entryFilter) resolveWatch(watches *watchTable) error {
 		}
 		return nil
 	}
-	watched, err := watches.getQuery(filter.watchName)
-	filter.query = query.MatchAll(filter.fixedQuery, watched)
+	watched, tipIDs, err := watches.getSelection(filter.watchName)
+	filter.query, filter.tipIDs = query.MatchAll(filter.fixedQuery, watched), tipIDs
 	return err
+}
+
+// matchesID reports whether entry is a message that the watch selects by its ID, and that meets the other conditions.
+func (filter *entryFilter) matchesID(entry inboxlog.Entry) bool {
+	if entry.Gap != nil || !slices.Contains(filter.tipIDs, entry.Message.ID()) {
+		return false
+	}
+	return (&entryFilter{query: filter.fixedQuery, tag: filter.tag}).matchesMessage(entry.Message.Tag(), entry.GetPayload())
 }
 
 func (filter *entryFilter) isEmpty() bool { return filter.query.IsEmpty() && len(filter.tag) == 0 }
@@ -110,7 +121,7 @@ func (filter *entryFilter) matchesEntry(entry inboxlog.Entry) bool {
 	if entry.Gap != nil {
 		return !entry.Gap.Missed.HasTag() || bytes.HasPrefix(entry.Gap.Missed.Tag[:], filter.tag)
 	}
-	return filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) || filter.matchesAmendedTip(entry)
+	return filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) || filter.matchesAmendedTip(entry) || filter.matchesID(entry)
 }
 
 // selectEntries returns the entries of batch for which matchesEntry is true.
@@ -119,7 +130,7 @@ func (filter *entryFilter) selectEntries(batch entryBatch) (selected []inboxlog.
 		return batch.entries
 	}
 	for index, entry := range batch.entries {
-		usesDocument := entry.Gap == nil && !isAmendment(entry) && len(filter.tag) == 0 // A tag rejects most messages without folding them.
+		usesDocument := entry.Gap == nil && !isAmendment(entry) && len(filter.tag) == 0 && !filter.matchesID(entry) // A tag rejects most messages without folding them.
 		if usesDocument && filter.query.MatchesDocument(batch.getDocuments()[index]) || !usesDocument && filter.matchesEntry(entry) {
 			selected = append(selected, filter.markUnmatched(entry))
 		}

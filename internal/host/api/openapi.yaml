@@ -700,6 +700,7 @@ components:
         author_key: {type: string, description: "A tip and its amendments share it, and nobody without their secret can use it."}
         kind: {type: string, enum: [correction, retraction], description: Absent in a tip.}
         tip_id: {type: string, description: "The tip that this entry amends, if the node stores it."}
+        tip_tag: {type: string, description: The tag of that tip.}
         is_unmatched: {type: boolean, description: Present in an amendment that passes the filter only by all_amendments or because the node lacks its tip.}
         status: {type: string, enum: [corrected, retracted], description: Present in an amended tip and in a superseded correction.}
         amendment:

@@ -32,13 +32,17 @@ func parsePathID(request *http.Request, pathPrefix string) (message.ID, error) {
 	return id, nil
 }
 
-// findEntry searches the log, the pins and the kept messages for the ID in the request's path. A request to
-// another node would show it this desk's interest.
+// findEntry is findMessage for the ID in the request's path.
 func (handler *handler) findEntry(request *http.Request, pathPrefix string) (inboxlog.Entry, error) {
 	id, err := parsePathID(request, pathPrefix)
 	if err != nil {
 		return inboxlog.Entry{}, err
 	}
+	return handler.findMessage(id)
+}
+
+// findMessage searches the log, the pins and the kept messages. A request to another node would show it this desk's interest.
+func (handler *handler) findMessage(id message.ID) (inboxlog.Entry, error) {
 	entry, exists, logErr := handler.log.FindEntry(id)
 	if exists {
 		return entry, nil

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"runtime"
 
+	"treecast/client"
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/kept"
@@ -60,6 +61,15 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 			return isVisiting
 		},
 	}
+	// The scan tests no ID, so the tips that a watch selects by theirs come first.
+	for _, id := range filter.tipIDs {
+		if entry, err := handler.findMessage(id); err == nil && search.Until == "" && filter.matchesID(entry) && !filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) {
+			results.addEntry(entry)
+		} else if err != nil && client.GetErrorCode(err) != client.CodeNotFound {
+			return err
+		}
+	}
+	filter.tipIDs = nil
 	var nextCursor string
 	var remainingCount uint64
 	if until, isKept := kept.ParseCursor(search.Until); isKept {

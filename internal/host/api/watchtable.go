@@ -11,6 +11,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/recent"
+	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/kept"
 	"treecast/internal/host/query"
@@ -62,7 +63,7 @@ func (watch *parsedWatch) countMessage(entry inboxlog.Entry, document *query.Doc
 	annotation, match := cmp.Or(entry.Annotation, &inboxlog.Annotation{}), matchCount{1, entry.Cursor}
 	early, _ := watch.earlyCounts.Get(annotation.AuthorKey)
 	switch {
-	case watch.Selection.MatchesDocument(document):
+	case watch.MatchesMessage(entry, document):
 		if watch.matches = watch.matches.add(match); annotation.AcceptsReplies && early.count > 0 {
 			watch.matches = watch.matches.add(early)
 			watch.earlyCounts.Set(annotation.AuthorKey, matchCount{})
@@ -152,27 +153,28 @@ func findWatch(watches []*parsedWatch, name string) (*parsedWatch, error) {
 	return nil, newError(client.CodeNotFound, "this node has no watch named %.128q", name)
 }
 
-// getQuery returns the query of the watch with name, which may be client.AnyWatch.
-func (table *watchTable) getQuery(name string) (query.Query, error) {
+// getSelection returns the query and the tips' IDs of the watch with name, which may be client.AnyWatch.
+func (table *watchTable) getSelection(name string) (_ query.Query, tipIDs []message.ID, err error) {
 	watches, err := table.getWatches()
-	if err != nil {
-		return query.Query{}, err
+	switch {
+	case err != nil:
+	case name != client.AnyWatch:
+		var watch *parsedWatch
+		watch, err = findWatch(watches, name)
+		watches = []*parsedWatch{watch}
+	case len(watches) == 0: // A stream would advance its cursor past the matches of watches that were lost.
+		err = newError(client.CodeNotFound, "this node has no watches")
 	}
-	// Without a watch, a stream would advance its cursor past the matches of watches that were lost.
-	if name == client.AnyWatch && len(watches) == 0 {
-		return query.Query{}, newError(client.CodeNotFound, "this node has no watches")
-	} else if name == client.AnyWatch {
-		queries := make([]query.Query, len(watches))
-		for index, watch := range watches {
-			queries[index] = watch.Selection
+	if err != nil {
+		return query.Query{}, nil, err
+	}
+	queries := make([]query.Query, len(watches))
+	for index, watch := range watches {
+		if queries[index] = watch.Selection; watch.TipID != nil {
+			tipIDs = append(tipIDs, *watch.TipID)
 		}
-		return query.MatchAny(queries...), nil
 	}
-	watch, err := findWatch(watches, name)
-	if err != nil {
-		return query.Query{}, err
-	}
-	return watch.Selection, nil
+	return query.MatchAny(queries...), tipIDs, nil
 }
 
 // changeWatches runs change, which writes to the storage, on the present watches.

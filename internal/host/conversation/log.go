@@ -177,6 +177,7 @@ func (log *Log) annotateEntry(ctx context.Context, entry *inboxlog.Entry) (isVis
 	}
 	if tip != nil {
 		annotation.TipID, annotation.TipTag, annotation.TipText = tip.Message.ID().String(), tip.Message.Tag(), tip.content
+		annotation.AmendedTag = annotation.TipTag.String()
 	}
 	return true, err
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"crypto/sha512"
 	"encoding/binary"
 	"unicode"
 	"unicode/utf8"
@@ -11,6 +12,9 @@ import (
 // shingleSize is the number of consecutive bytes whose hash is one element of a text's set.
 const shingleSize = 8
 
+// minShingledSize is the least size of a text that can resemble a different one. A shorter one has too few shingles to exclude a collision.
+const minShingledSize = 32
+
 // ComputeFingerprint returns the one-permutation MinHash of the shingles of payload. Like a query, it ignores letter case,
 // accents and invisible characters. It also ignores spaces and punctuation, unless the payload has nothing else.
 func ComputeFingerprint(payload []byte) client.Fingerprint {
@@ -20,8 +24,9 @@ func ComputeFingerprint(payload []byte) client.Fingerprint {
 	if len(text) == 0 {
 		text = payload
 	}
-	if len(text) < shingleSize {
-		text = append(make([]byte, shingleSize-len(text), shingleSize), text...)
+	if len(text) < minShingledSize {
+		digest := sha512.Sum512(text)
+		return digest[:]
 	}
 	// A bin has the highest hash that falls into it, or 0.
 	var highest [client.FingerprintSize]uint64

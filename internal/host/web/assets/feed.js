@@ -6,6 +6,7 @@ import { describeInputError } from './errors.js';
 import { isMuted, setMuted } from './mute.js';
 import { confirmUnpin, fetchPins, setPinned } from './pins.js';
 import { isAimedClick } from './pointer.js';
+import { keepPosition } from './position.js';
 import { findLinkedID, findTypedID } from './tip.js';
 import { createView, RENDER_INTERVAL_MS } from './view.js';
 
@@ -48,9 +49,10 @@ function renderView() {
 function reportError(failedView, error) {
   if (failedView !== view || error.name === 'AbortError') return;
   if (error.code === 'unknown_cursor') return reloadView({ origin: undefined });
+  if (error.code === 'not_found' && view.filter.watchName) return reloadView({ watchName: undefined, seenCursor: undefined });
   showText(progress, describeInputError(error));
   progress.classList.add('is-error');
-  getElement('add-watch').hidden = true;
+  getElement('add-watch').hidden = getElement('add-exclusion').hidden = true;
 }
 
 function renderControls() {
@@ -62,12 +64,13 @@ function renderControls() {
   progress.classList.remove('is-error');
   showNotice('');
   getElement('search-text').value = text;
-  getElement('add-watch').hidden = !text || Boolean(watchName);
+  getElement('add-watch').hidden = getElement('add-exclusion').hidden = getElement('has-whole-words').parentElement.hidden = !text || Boolean(watchName);
+  getElement('has-whole-words').checked = Boolean(view.filter.hasWholeWords);
   getElement('remove-watch').hidden = !watchName;
   getElement('copy-id').hidden = !id;
   getElement('show-all').ariaCurrent = view.isInbox ? 'page' : null;
   getElement('show-pins').ariaCurrent = isPinned ? 'page' : null;
-  pauseButton.hidden = Boolean(view.isFixed || view.isThread);
+  pauseButton.hidden = getElement('view-options').hidden = Boolean(view.isFixed || view.isThread);
   newestButton.hidden = olderButton.hidden = newerButton.hidden = laterButton.hidden = true;
   olderButton.textContent = view.isThread ? 'Show earlier parts' : 'Show older tips';
   (view.isThread ? list : laterButton).before(olderButton);
@@ -155,13 +158,16 @@ export function moveFocus(isForward) {
   (current ? current[isForward ? 'nextElementSibling' : 'previousElementSibling'] : list.firstElementChild)?.focus();
 }
 
+// Loads the rows of the selected views again: those of the present one now, and those that Back leads to when they are shown.
+function refillViews(isSelected) {
+  for (const other of viewByHistoryKey.values()) other.needsRefill ||= Boolean(isSelected(other) && other.status);
+  if (isSelected(view)) restartView();
+}
+
 export function applyMuteChange(tag) {
-  if (!view.isInbox) view.labelRows();
+  if (!view.isInbox) keepPosition(() => view.labelRows());
   else if (isMuted(tag)) removeMutedRows(findRow(document.activeElement));
-  else if (isScrolled() || pauseButton.ariaPressed === 'true') view.isStale = true;
-  else reloadView();
-  // The lists that Back leads to lack the tips of an unmuted channel.
-  for (const other of viewByHistoryKey.values()) other.isStale ||= other !== view && Boolean(other.isInbox) && !isMuted(tag);
+  if (!isMuted(tag)) refillViews((other) => other.isInbox);
 }
 
 function handleListClick(event) {
@@ -178,6 +184,8 @@ function handleListClick(event) {
       return showView({ tag: row.entry.tag, origin: row.entry }, row);
     case 'link':
       return showView({ id: findLinkedID(target.hash) }, row);
+    case 'similar':
+      return showView({ similarIDs: [...row.group.cursorByID.keys()], seenCursor: view.filter.seenCursor }, row);
     case 'mute':
       target.focus({ preventScroll: true }); // Safari does not focus a clicked button.
       return setMuted(row.entry.tag, target.textContent === 'Mute');
@@ -189,7 +197,7 @@ function handleListClick(event) {
 async function changePin(entry, shouldPin) {
   showNotice('');
   if (!shouldPin && !await confirmUnpin(entry)) return;
-  await setPinned(entry.id, shouldPin).then(() => view.labelRows(),
+  await setPinned(entry.id, shouldPin).then(() => keepPosition(() => view.labelRows()),
     (error) => showNotice(`The change of the pin is not confirmed. ${describeInputError(error, { not_found: 'This computer no longer stores the tip.' })}`));
 }
 
@@ -216,7 +224,7 @@ async function submitSearch(text) {
   const typedID = findTypedID(text);
   const entry = Boolean(typedID) && await fetchJSON('GET', `/v1/messages/${typedID}`).catch((error) => error.code !== 'not_found' && { id: typedID });
   const id = entry.id ?? findLinkedID(text);
-  if (view === previous) showView(id ? { id } : { text: text || undefined });
+  if (view === previous) showView(id ? { id } : { text: typedID ?? (text || undefined), hasWholeWords: (text && view.filter.hasWholeWords) || undefined });
 }
 
 export function startFeed() {
@@ -244,6 +252,9 @@ export function startFeed() {
     renderView();
   };
   getElement('back').onclick = (event) => event.detail > 1 || leaveView();
+  getElement('has-whole-words').onchange = ({ target }) => reloadView({ hasWholeWords: target.checked || undefined });
+  getElement('groups-similar').onchange = () => reloadView();
+  feed.addEventListener('exclusionchange', () => refillViews((other) => other.isInbox || other.filter.watchName));
   getElement('show-all').onclick = () => showView();
   getElement('show-pins').onclick = () => showView({ isPinned: true });
   getElement('copy-id').onclick = () => navigator.clipboard.writeText(view.filter.id)

@@ -14,6 +14,9 @@ let handleChange;
 
 export const isMuted = (tag) => mutedTags.has(tag);
 
+// An amendment has a tag of its own.
+export const isEntryMuted = (entry) => isMuted(entry.tag) || isMuted(entry.tip_tag);
+
 export function setMuted(tag, shouldMute) {
   mutedTags = loadTags() ?? mutedTags; // Another tab may have changed them.
   mutedTags.delete(tag);

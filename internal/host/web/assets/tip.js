@@ -18,8 +18,8 @@ export const formatTag = (tag) => tag.slice(0, 32).match(/.{8}/g).join(' ');
 // Returns the ID in a link to a tip, from whichever desk.
 export const findLinkedID = (text) => text.match(/^\S*#tip=([0-9a-f]{64})$/i)?.[1];
 
-// Returns the ID that text consists of, apart from punctuation around it.
-export const findTypedID = (text) => text.match(/^(?!-)[\p{P}\s]*([0-9a-f]{64})[\p{P}\s]*$/iu)?.[1].toLowerCase();
+// Returns the ID that text consists of, apart from spaces, the label “ID” and punctuation around it.
+export const findTypedID = (text) => text.replace(/\s/g, '').match(/^(?!-)\p{P}*(?:id\p{P}*)?([0-9a-f]{64})\p{P}*$/iu)?.[1].toLowerCase();
 
 export const describeSkips = (count) =>
   `Skipped: ${formatCount(count, 'tip')} exceeded this desk’s download budget. That can include replies, corrections and retractions.`;
@@ -45,9 +45,13 @@ export function describeGap({ gap, tag, sequence }) {
 // A cursor has a version of 1 byte, an epoch of 8 and a position of 8, in base64url. The result sorts like that position.
 export const getCursorPosition = (cursor) => atob(cursor.replaceAll('-', '+').replaceAll('_', '/')).slice(9, 17);
 
+// Returns the cursor at which a search starts with entry.
+export const getSearchCursor = (entry) => entry.kept_cursor ?? entry.cursor;
+
 // filter.seenCursor is that of a watch when it was opened.
-export function createEntryElement(entry, { isThread, filter: { seenCursor } }) {
-  if (entry.gap) return createElement('li', { className: 'gap notice', tabIndex: -1 }, describeGap(entry));
+export function createEntryElement(entry, { isThread, filter: { seenCursor, watchName } }) {
+  const keptNote = watchName && entry.gap?.kind === 'retention' ? ' Any matches that the watch has kept follow.' : '';
+  if (entry.gap) return createElement('li', { className: 'gap notice', tabIndex: -1 }, describeGap(entry) + keptNote);
   const element = getElement('tip-template').content.firstElementChild.cloneNode(true);
   const select = (selector) => element.querySelector(selector);
   const { text, note } = decodePayload(entry.payload);
@@ -63,6 +67,7 @@ export function createEntryElement(entry, { isThread, filter: { seenCursor } }) 
   };
   showText(select('.tip-note'), note);
   select('.new-label').hidden = !seenCursor || getCursorPosition(entry.cursor) <= getCursorPosition(seenCursor);
+  select('.kept-label').hidden = !entry.kept_cursor;
   Object.assign(select('time'), { dateTime: entry.received_at, textContent: formatTime(entry.received_at), title: 'When this computer received it' });
   Object.assign(select('.tag'), { textContent: formatTag(entry.tag), title: 'Tips with the same code come from one sender' });
   select('.tag').style.setProperty('--hue', parseInt(entry.tag.slice(0, 4), 16) % 360);

@@ -1,9 +1,11 @@
 // The saved searches. The node stores them and counts their new matches.
 
 import { fetchJSON, sleep } from './api.js';
-import { createElement, getElement, resetField, showNotice, showText } from './dom.js';
+import { createElement, formatCount, getElement, resetField, showNotice, showText } from './dom.js';
 import { describeInputError } from './errors.js';
+import { listExclusions, refreshExclusions } from './exclusions.js';
 import { getView, reloadView, showView } from './feed.js';
+import { isAimedClick } from './pointer.js';
 import { revealText } from './text.js';
 
 const POLL_INTERVAL_MS = 2000;
@@ -17,9 +19,13 @@ let refreshCount = 0;
 
 const findWatch = (name) => watches.find((watch) => watch.name === name);
 
+function showWatch(name) {
+  const watch = findWatch(name);
+  showView({ text: watch.query, hasWholeWords: watch.whole_words, watchName: name, seenCursor: watch.seen_cursor });
+}
+
 function createButton(name) {
-  const onclick = () => showView({ text: findWatch(name).query, watchName: name, seenCursor: findWatch(name).seen_cursor });
-  const button = createElement('button', { onclick }, createElement('bdi', {}, revealText(name)), createElement('span', { className: 'count' }));
+  const button = createElement('button', { onclick: () => showWatch(name) }, createElement('bdi', {}, revealText(name)), createElement('span', { className: 'count' }));
   buttonByName.set(name, button);
   list.append(button);
   return button;
@@ -64,25 +70,52 @@ async function refreshWatches() {
   return result.is_counting;
 }
 
-async function saveWatch() {
-  const [name, view] = [getElement('watch-name').value.trim(), getView()];
+// Saves the present search as a watch or an exclusion, whichever the dialog was opened for.
+async function saveQuery() {
+  const [name, view, { kind }] = [getElement('watch-name').value.trim(), getView(), dialog.dataset];
+  const hasWholeWords = getElement('watch-has-whole-words').checked;
   const showError = (text) => showText(getElement('watch-error'), text);
-  await refreshWatches();
-  if (findWatch(name) && findWatch(name).query !== view.filter.text) return showError('Another watch has this name.');
+  await Promise.all([refreshWatches(), refreshExclusions()]);
+  const replaced = (kind === 'watch' ? watches : listExclusions()).find((saved) => saved.name === name);
+  if (replaced && replaced.query !== view.filter.text) return showError(`Another ${kind} has this name.`);
   try {
-    await fetchJSON('PUT', `/v1/watches/${encodeURIComponent(name)}`, { query: { match: view.filter.text } });
+    await fetchJSON('PUT', `/v1/${kind === 'watch' ? 'watches' : 'exclusions'}/${encodeURIComponent(name)}`, { query: { match: view.filter.text, whole_words: hasWholeWords } });
   } catch (error) {
     return showError(describeInputError(error));
   }
-  await refreshWatches();
+  await Promise.all([refreshWatches(), refreshExclusions()]);
   dialog.close();
-  if (view === getView()) reloadView({ watchName: name });
+  if (view === getView()) reloadView({ watchName: kind === 'watch' ? name : undefined, hasWholeWords: hasWholeWords || undefined });
+  if (kind !== 'watch') showNotice('The exclusion is saved. These tips are now hidden from the desk’s watches and from “All tips”.');
   getElement('feed-title').focus();
+}
+
+function openDialog(kind) {
+  dialog.dataset.kind = kind;
+  getElement('watch-title').textContent = kind === 'watch' ? 'Watch this search' : 'Exclude this search';
+  resetField('watch-name', [...getView().filter.text].slice(0, SUGGESTED_NAME_LENGTH).join(''));
+  showText(getElement('watch-error'), '');
+  dialog.showModal();
+  getElement('watch-name').select();
+}
+
+// Resolves to whether the watch may be removed. It asks the user if that erases tips.
+async function confirmRemoval(name) {
+  await refreshWatches();
+  const [keptCount, confirmation] = [findWatch(name)?.kept_count, getElement('erase-dialog')];
+  if (!keptCount) return true;
+  getElement('erase-count').textContent = formatCount(keptCount, 'tip');
+  confirmation.returnValue = '';
+  getElement('keep-watch').onclick = () => confirmation.close();
+  getElement('confirm-erase').onclick = (event) => isAimedClick(event) && confirmation.close('confirmed');
+  confirmation.showModal();
+  return new Promise((resolve) => { confirmation.onclose = () => resolve(confirmation.returnValue === 'confirmed'); });
 }
 
 // The view stays open as a search, so that the user can save it again.
 async function removeWatch() {
   const view = getView();
+  if (!await confirmRemoval(view.filter.watchName)) return;
   try {
     await fetchJSON('DELETE', `/v1/watches/${encodeURIComponent(view.filter.watchName)}`);
   } catch (error) {
@@ -94,20 +127,17 @@ async function removeWatch() {
 
 export async function startWatches() {
   getElement('feed').addEventListener('viewchange', renderWatches);
-  getElement('add-watch').onclick = () => {
-    resetField('watch-name', [...getView().filter.text].slice(0, SUGGESTED_NAME_LENGTH).join(''));
-    showText(getElement('watch-error'), '');
-    dialog.showModal();
-    getElement('watch-name').select();
-  };
+  getElement('add-watch').onclick = () => openDialog('watch');
+  getElement('add-exclusion').onclick = () => openDialog('exclusion');
   dialog.onsubmit = (event) => {
     event.preventDefault();
-    saveWatch();
+    saveQuery();
   };
   getElement('cancel-watch').onclick = () => dialog.close();
   getElement('remove-watch').onclick = removeWatch;
   for (let isCounting = false; ; await sleep(isCounting ? 0 : POLL_INTERVAL_MS)) {
     if (!document.hidden) await markWatchSeen().catch(() => {}); // The matches stay new, and the next round repeats it.
     isCounting = !document.hidden && await refreshWatches();
+    if (!document.hidden && !isCounting) await refreshExclusions();
   }
 }
