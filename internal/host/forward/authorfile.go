@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"treecast/internal/host/diskio"
 )
@@ -24,6 +25,8 @@ type authorFile struct {
 	path string
 	// bits is nil if the file is lost. It then contains every key.
 	bits []byte
+	// mutex guards the elements of bits.
+	mutex *sync.Mutex
 }
 
 // openAuthorFile creates a missing file only if isNew, because the webhook may otherwise have any tip.
@@ -39,7 +42,7 @@ func openAuthorFile(path string, isNew bool) (authorFile, error) {
 	if len(bits) != authorFileSize {
 		bits = nil
 	}
-	return authorFile{path, bits}, nil
+	return authorFile{path, bits, new(sync.Mutex)}, nil
 }
 
 func (file authorFile) listMissingBits(key string) (indexes []uint32) {
@@ -52,11 +55,17 @@ func (file authorFile) listMissingBits(key string) (indexes []uint32) {
 	return indexes
 }
 
-func (file authorFile) mayContainKey(key string) bool { return len(file.listMissingBits(key)) == 0 }
+func (file authorFile) mayContainKey(key string) bool {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	return len(file.listMissingBits(key)) == 0
+}
 
 // addKey is durable when it returns. It ignores the empty key of an ordinary tip.
 func (file authorFile) addKey(key string) error {
-	if key == "" || file.mayContainKey(key) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	if key == "" || len(file.listMissingBits(key)) == 0 {
 		return nil
 	}
 	output, err := os.OpenFile(file.path, os.O_WRONLY, 0)

@@ -1,10 +1,8 @@
 package forward
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"treecast/client"
@@ -17,60 +15,62 @@ const (
 	backfillPollInterval = 2 * time.Second
 )
 
-// backfillFollower posts what the node backfills from the network's archive, between the entries of the log.
+// backfillFollower adds to the queue what the node backfills from the network's archive, between the entries of the log.
 type backfillFollower struct {
 	Forwarder
-	file      *cursorFile
-	authors   authorFile
-	postMutex *sync.Mutex
+	queue   *queue
+	file    *cursorFile
+	authors authorFile
+	// cursor follows the entries that queue has got.
+	cursor string
 }
 
 // followBackfill returns when ctx ends, its cursor is malformed or a file cannot be written. The stream of the log reports the node's other refusals.
-func (follower backfillFollower) followBackfill(ctx context.Context) error {
+func (follower *backfillFollower) followBackfill(ctx context.Context) error {
 	for {
-		var postErr error
-		cursor, err := follower.Node.ReadBackfill(ctx, follower.file.getCursor(), follower.Filter, func(entry client.Entry) error {
-			postErr = follower.forwardArchived(ctx, entry)
-			return postErr
+		var addErr error
+		cursor, err := follower.Node.ReadBackfill(ctx, follower.cursor, follower.Filter, func(entry client.Entry) error {
+			addErr = follower.forwardArchived(ctx, entry)
+			return addErr
 		})
 		if client.GetErrorCode(err) == client.CodeInvalidRequest {
 			return fmt.Errorf("read the backfill from the cursor in %s: %w", follower.file.path, err)
 		}
-		if postErr == nil && cursor != follower.file.getCursor() {
-			postErr = follower.file.storeCursor(cursor)
+		if addErr == nil && cursor != follower.cursor {
+			follower.cursor, addErr = cursor, follower.queue.skipEntries(ctx, follower.file, cursor)
 		}
-		if err := cmp.Or(postErr, wait.Sleep(ctx, backfillPollInterval)); err != nil {
+		if addErr != nil {
+			return addErr
+		}
+		if err := wait.Sleep(ctx, backfillPollInterval); err != nil {
 			return err
 		}
 	}
 }
 
-// forwardArchived posts a tip's amendment after that tip. Backfill brings the amendment first, when the webhook may not need it yet.
-func (follower backfillFollower) forwardArchived(ctx context.Context, entry client.Entry) error {
-	follower.postMutex.Lock()
-	defer follower.postMutex.Unlock()
+// forwardArchived adds a tip's amendment after that tip. Backfill brings the amendment first, when the webhook may not need it yet.
+func (follower *backfillFollower) forwardArchived(ctx context.Context, entry client.Entry) error {
 	if entry.IsUnmatched && !follower.authors.mayContainKey(entry.AuthorKey) {
 		return nil
 	}
 	if err := follower.authors.addKey(entry.AuthorKey); err != nil {
 		return err
 	}
-	logger := follower.Logger.With("cursor", entry.Cursor, "cursor_file", follower.file.path)
-	err := follower.Webhook.postUntilAccepted(ctx, func() client.Entry {
-		refreshStatus(ctx, follower.Node, &entry)
-		return entry
-	}, logger)
-	if err == nil && entry.AcceptsReplies && entry.Amendment != nil && entry.Amendment.ID != "" {
-		// If the node no longer has it as an entry, the tip's own post has shown it.
+	nextCursor := entry.Cursor
+	if refreshStatus(ctx, follower.Node, &entry); entry.AcceptsReplies && entry.Amendment != nil && entry.Amendment.ID != "" {
 		amendment, lookupErr := repeatUntilAnswered(ctx, func(ctx context.Context) (client.Entry, error) {
 			return follower.Node.GetMessage(ctx, entry.Amendment.ID)
 		})
-		if err = ctx.Err(); lookupErr == nil {
-			err = follower.Webhook.postUntilAccepted(ctx, func() client.Entry { return amendment }, logger)
+		if lookupErr == nil { // If the node no longer has it as an entry, the tip's own post shows it.
+			if err := follower.queue.addEntry(ctx, follower.file, entry, follower.cursor); err != nil {
+				return err
+			}
+			entry = amendment
 		}
 	}
-	if err != nil {
-		return err
+	if ctx.Err() != nil { // The lookup may have failed for that reason.
+		return ctx.Err()
 	}
-	return follower.file.storeCursor(entry.Cursor)
+	follower.cursor = nextCursor
+	return follower.queue.addEntry(ctx, follower.file, entry, nextCursor)
 }

@@ -23,6 +23,8 @@ type cursorFile struct {
 	isNew bool
 	// lock keeps a second process from advancing the cursor past entries that this one's webhook lacks.
 	lock io.Closer
+	// opened is the file that storeCursor has last written, or nil.
+	opened *os.File
 }
 
 func openCursorFile(path string) (*cursorFile, error) {
@@ -48,11 +50,38 @@ func openCursorFile(path string) (*cursorFile, error) {
 func (file *cursorFile) getCursor() string { return *file.cursor.Load() }
 
 func (file *cursorFile) storeCursor(cursor string) error {
+	file.closeOpened()
 	if err := diskio.WriteFileAtomically(file.path, []byte(cursor+"\n"), 0o600); err != nil {
+		return fmt.Errorf("write the cursor file: %w", err)
+	}
+	file.cursor.Store(&cursor)
+	file.opened, _ = os.OpenFile(file.path, os.O_WRONLY, 0) // Without it, advanceCursor replaces the file.
+	return nil
+}
+
+// advanceCursor is storeCursor without the wait for the disk, which would delay each request. It overwrites part of one sector,
+// so a power failure leaves this cursor or an earlier one.
+func (file *cursorFile) advanceCursor(cursor string) error {
+	if previous := file.getCursor(); cursor == previous {
+		return nil
+	} else if file.opened == nil || len(cursor) != len(previous) {
+		return file.storeCursor(cursor)
+	}
+	if _, err := file.opened.WriteAt([]byte(cursor), 0); err != nil {
 		return fmt.Errorf("write the cursor file: %w", err)
 	}
 	file.cursor.Store(&cursor)
 	return nil
 }
 
-func (file *cursorFile) close() { _ = file.lock.Close() }
+func (file *cursorFile) closeOpened() {
+	if file.opened != nil {
+		_, _ = file.opened.Sync(), file.opened.Close() // A lost write only repeats entries.
+		file.opened = nil
+	}
+}
+
+func (file *cursorFile) close() {
+	file.closeOpened()
+	_ = file.lock.Close()
+}

@@ -1,13 +1,11 @@
-// Package forward posts a node's deliveries to a webhook, in order and at least once.
+// Package forward posts a node's deliveries to a webhook at least once, and those of one channel or one author in order.
 //
-// The cursor file passes an entry only after the webhook has answered it with a 2xx status. A
-// kill therefore repeats at most one entry, with the same idempotency key.
+// A kill repeats the entries from the oldest unfinished one on, with the same idempotency keys unless they are in batches.
 package forward
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -28,7 +26,11 @@ type Forwarder struct {
 	CursorPath string
 	// StartsAtEnd skips the entries that the node has when the cursor file is created.
 	StartsAtEnd bool
-	Logger      *slog.Logger
+	// Concurrency is the most requests at once. With 0 or 1, all entries keep the log's order.
+	Concurrency int
+	// RetriesDeadLetters first posts the entries of the dead-letter file again.
+	RetriesDeadLetters bool
+	Logger             *slog.Logger
 }
 
 // Run forwards until ctx ends, the node refuses the stream or the cursor cannot be stored.
@@ -55,68 +57,40 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	forwarder.Filter.HasAllAmendments = true // The webhook may have a tip by its correction, or by an earlier query.
+	queue := newQueue(forwarder)
+	if forwarder.RetriesDeadLetters {
+		if err := queue.retryDeadLetters(ctx); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	var poller sync.WaitGroup
+	var poller, poster, backfiller sync.WaitGroup
 	defer poller.Wait()
 	defer cancel(nil)
-	// The stream reconnects by itself, so any of its events can be from a node that has just lost watches.
-	checkWatches := func(context.Context) error { return nil }
+	follower := logFollower{Forwarder: forwarder, queue: queue, file: file, authors: authors, cursor: file.getCursor(), checkWatches: func(context.Context) error { return nil }}
 	if forwarder.Filter.Watch == client.AnyWatch {
 		watches := openWatchFile(forwarder.CursorPath+watchFileSuffix, forwarder.Node, file.getCursor)
-		checkWatches = watches.checkWatches
+		follower.checkWatches = watches.checkWatches
 		poller.Go(func() { cancel(watches.followWatches(ctx)) })
 	}
-	skipEntries := func(nextCursor string) error {
-		if err := checkWatches(ctx); err != nil {
-			return err
+	poster.Go(func() {
+		if err := queue.postEntries(ctx); err != nil {
+			cancel(err)
 		}
-		return file.storeCursor(nextCursor)
-	}
-	var completeness logCompleteness
-	var pendingTime time.Time // ReceivedAt of the entry with errTipPending
-	// postMutex lets the webhook get one entry at a time, and guards authors.
-	var postMutex sync.Mutex
-	forwardEntry := func(entry client.Entry, nextCursor string) error {
-		postMutex.Lock()
-		defer postMutex.Unlock()
-		if entry.IsUnmatched && !authors.mayContainKey(entry.AuthorKey) {
-			if pendingTime = entry.ReceivedAt; completeness.mayTipFollow(entry) {
-				return errTipPending
-			}
-			return skipEntries(nextCursor)
+	})
+	backfillCtx, stopBackfill := context.WithCancel(ctx)
+	backfiller.Go(func() {
+		if err := (&backfillFollower{forwarder, queue, backfillFile, authors, backfillFile.getCursor()}).followBackfill(backfillCtx); backfillCtx.Err() == nil {
+			cancel(err)
 		}
-		if err := checkWatches(ctx); err != nil {
-			return err
-		}
-		if err := authors.addKey(entry.AuthorKey); err != nil {
-			return err
-		}
-		if entry.Gap != nil {
-			forwarder.Logger.Warn("tips may be missing from the feed", "gap", entry.Gap.Kind, "cursor", nextCursor)
-		}
-		getEntry := func() client.Entry {
-			refreshStatus(ctx, forwarder.Node, &entry)
-			return entry
-		}
-		// Users skip the entry by writing the logged cursor to the file.
-		if err := forwarder.Webhook.postUntilAccepted(ctx, getEntry, forwarder.Logger.With("cursor", nextCursor)); err != nil {
-			return err
-		}
-		return file.storeCursor(nextCursor)
-	}
-	forwarder.Filter.HasAllAmendments = true // The webhook may have a tip by its correction, or by an earlier query.
-	poller.Go(func() { cancel(backfillFollower{forwarder, backfillFile, authors, &postMutex}.followBackfill(ctx)) })
-	for err == nil {
-		err = forwarder.Node.FollowMatches(ctx, file.getCursor(), forwarder.Filter, func(entry client.Entry) error {
-			return forwardEntry(entry, entry.Cursor)
-		}, skipEntries)
-		switch {
-		case errors.Is(err, errTipPending): // The next stream matches the amendment again.
-			err = completeness.waitForTips(ctx, forwarder.Node.WaitForStatus, pendingTime)
-		case client.GetErrorCode(err) == client.CodeUnknownCursor:
-			err = forwardEntry(client.Entry{Cursor: file.getCursor(), Gap: &client.Gap{Kind: GapReset}}, "")
-		}
-	}
+	})
+	err = follower.followLog(ctx)
+	stopBackfill()
+	backfiller.Wait()
+	close(queue.additions)
+	defer time.AfterFunc(attemptTimeout, func() { cancel(err) }).Stop() // The next run posts what the webhook has not accepted by then.
+	poster.Wait()
 	return fmt.Errorf("forward from the cursor in %s: %w", forwarder.CursorPath, cmp.Or(context.Cause(ctx), err))
 }
 

@@ -61,7 +61,7 @@ func TestGapsSkipsAndALostLog(t *testing.T) {
 			body, _ := io.ReadAll(request.Body)
 			bodies = append(bodies, string(body))
 		}))
-		webhook, err := NewWebhook(receiver.URL, FormatJSON, nil)
+		webhook, err := NewWebhook(receiver.URL, FormatJSON, 1, nil)
 		checkNoError(t, err)
 		path := filepath.Join(t.TempDir(), "cursor")
 		if test.fileContent != "" {
@@ -101,7 +101,7 @@ func TestRetractionOfAPostedTipIsPostedAfterRetention(t *testing.T) {
 		receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 			keys = append(keys, request.Header.Get("Idempotency-Key"))
 		}))
-		webhook, err := NewWebhook(receiver.URL, FormatJSON, nil)
+		webhook, err := NewWebhook(receiver.URL, FormatJSON, 1, nil)
 		checkNoError(t, err)
 		path := filepath.Join(t.TempDir(), "cursor")
 		for range 2 { // The malformed event ends each run.

@@ -26,12 +26,12 @@ func TestErrorOmitsTheResponseBodyAndRequestHasTheHostHeader(t *testing.T) {
 		http.Error(writer, "no route for "+request.URL.Path, http.StatusNotFound)
 	}))
 	defer receiver.Close()
-	webhook, err := NewWebhook(receiver.URL+"/secret", FormatJSON, []string{"host: cms.example.org"})
+	webhook, err := NewWebhook(receiver.URL+"/secret", FormatJSON, 1, []string{"host: cms.example.org"})
 	checkNoError(t, err)
-	if _, err := webhook.postEntry(t.Context(), client.Entry{}); err == nil || strings.Contains(err.Error(), "secret") {
+	if err := webhook.postEntries(t.Context(), client.Entry{}); err == nil || strings.Contains(err.Error(), "secret") {
 		t.Errorf("the error is %v; expected only the status", err)
 	}
-	if _, err := NewWebhook(receiver.URL, FormatJSON, []string{"idempotency-key: a"}); err == nil {
+	if _, err := NewWebhook(receiver.URL, FormatJSON, 1, []string{"idempotency-key: a"}); err == nil {
 		t.Error("a header that is never sent is accepted")
 	}
 }
@@ -43,7 +43,7 @@ func TestRefusedResetLogsTheCursorThatSkipsIt(t *testing.T) {
 	}))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	webhook, err := NewWebhook("http://127.0.0.1/", FormatJSON, nil)
+	webhook, err := NewWebhook("http://127.0.0.1/", FormatJSON, 1, nil)
 	checkNoError(t, err)
 	attemptCount := 0
 	webhook.transport = roundTripFunc(func(*http.Request) (*http.Response, error) {
@@ -79,7 +79,7 @@ func TestDeadHTTP2ConnectionIsClosedWithinOneAttempt(t *testing.T) {
 	receiver.EnableHTTP2 = true
 	receiver.StartTLS()
 	defer receiver.Close()
-	webhook, err := NewWebhook(receiver.URL, FormatJSON, nil)
+	webhook, err := NewWebhook(receiver.URL, FormatJSON, 1, nil)
 	checkNoError(t, err)
 	transport, isDropping := webhook.transport.(*http.Transport), new(atomic.Bool)
 	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = receiver.Client().Transport.(*http.Transport).TLSClientConfig, true
@@ -92,12 +92,12 @@ func TestDeadHTTP2ConnectionIsClosedWithinOneAttempt(t *testing.T) {
 		transport.HTTP2.SendPingTimeout /= timeScale
 		transport.HTTP2.PingTimeout /= timeScale
 	}
-	_, err = webhook.postEntry(t.Context(), client.Entry{})
+	err = webhook.postEntries(t.Context(), client.Entry{})
 	checkNoError(t, err)
 	isDropping.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if _, err := webhook.postEntry(ctx, client.Entry{}); ctx.Err() != nil {
+	if err := webhook.postEntries(ctx, client.Entry{}); ctx.Err() != nil {
 		t.Errorf("the request ended with %v; expected the loss of its connection", err)
 	}
 	receiver.CloseClientConnections()

@@ -33,7 +33,7 @@ func collectKeys(t *testing.T, forwarder Forwarder, handler http.HandlerFunc) (k
 		keys = append(keys, request.Header.Get("Idempotency-Key"))
 	}))
 	var err error
-	forwarder.Webhook, err = NewWebhook(receiver.URL, FormatJSON, nil)
+	forwarder.Webhook, err = NewWebhook(receiver.URL, FormatJSON, 1, nil)
 	checkNoError(t, err)
 	forwarder.Node, forwarder.Logger = client.New(apitest.StartServer(t, "token", refuseLookups(handler)).URL, "token"), slog.New(slog.DiscardHandler)
 	forwarder.CursorPath = cmp.Or(forwarder.CursorPath, filepath.Join(t.TempDir(), "cursor"))

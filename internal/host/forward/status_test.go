@@ -61,7 +61,7 @@ func TestRepeatedPostHasThePresentStatus(t *testing.T) {
 					t.Error(err)
 				}
 			}))
-			webhook, err := NewWebhook(receiver.URL, FormatJSON, nil)
+			webhook, err := NewWebhook(receiver.URL, FormatJSON, 1, nil)
 			checkNoError(t, err)
 			err = Forwarder{
 				Node: client.New(node.URL, "token"), Webhook: webhook, CursorPath: filepath.Join(t.TempDir(), "cursor"), Logger: slog.New(slog.DiscardHandler),

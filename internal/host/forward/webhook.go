@@ -24,6 +24,12 @@ import (
 	"treecast/internal/host/wait"
 )
 
+// The limits of a Forwarder's Concurrency and of a webhook's batch size.
+const (
+	MaxConcurrency = 128
+	MaxBatchSize   = maxQueuedCount
+)
+
 const (
 	// attemptTimeout keeps a webhook that never answers from stopping the feed for good.
 	attemptTimeout = time.Minute
@@ -37,29 +43,23 @@ const (
 	maxResponseSize = 64 << 10
 )
 
-// Format is the encoding of a request's body.
-type Format string
-
-// The formats of a webhook.
-const (
-	// FormatJSON is the API's entry.
-	FormatJSON  Format = "json"
-	FormatNinjs Format = "ninjs"
-)
-
-// Webhook is an HTTP endpoint that takes one entry per request. Its URL and headers
-// can be secrets, so no error contains more of them than the host.
+// Webhook is an HTTP endpoint that takes entries. Its URL and headers can be secrets, so no error contains more of them than the host.
 type Webhook struct {
-	url       string
-	header    http.Header
-	format    Format
+	url    string
+	header http.Header
+	format Format
+	// batchSize is the most entries of one request.
+	batchSize int
 	transport http.RoundTripper
 }
 
-// NewWebhook takes each further header as "NAME: VALUE".
-func NewWebhook(rawURL string, format Format, headerLines []string) (*Webhook, error) {
+// NewWebhook takes each further header as "NAME: VALUE". A batchSize of 0 is the format's default.
+func NewWebhook(rawURL string, format Format, batchSize int, headerLines []string) (*Webhook, error) {
 	if parsed, err := url.Parse(rawURL); err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, errors.New("the webhook's URL is malformed; expected https://HOST/PATH or http://HOST/PATH")
+	}
+	if batchSize > 1 && format.omitsLaterEntries {
+		return nil, fmt.Errorf("the batch size is %d, but the template shows only one entry; expected {{range .Entries}}", batchSize)
 	}
 	header := http.Header{}
 	for index, line := range headerLines {
@@ -72,8 +72,10 @@ func NewWebhook(rawURL string, format Format, headerLines []string) (*Webhook, e
 		}
 		header.Add(name, strings.TrimSpace(value))
 	}
-	transport := &http.Transport{IdleConnTimeout: attemptTimeout, HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}}
-	return &Webhook{rawURL, header, format, transport}, nil
+	transport := &http.Transport{
+		IdleConnTimeout: attemptTimeout, MaxIdleConnsPerHost: MaxConcurrency, HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+	}
+	return &Webhook{rawURL, header, format, cmp.Or(batchSize, format.defaultBatchSize), transport}, nil
 }
 
 // getIdempotencyKey returns a message's ID, which is the same at every desk, or a gap's digest.
@@ -84,57 +86,96 @@ func getIdempotencyKey(entry client.Entry) string {
 	return fmt.Sprintf("gap-%.16x", sha256.Sum256(encodeJSON(entry)))
 }
 
-func encodeJSON[Body client.Entry | ninjsItem](body Body) []byte {
+func encodeJSON(body any) []byte {
 	encoded, _ := json.Marshal(body) // Its times were decoded from JSON, and no other field can fail.
 	return encoded
 }
 
-// postUntilAccepted repeats the request after every failure, because a refusal can be a wrong setting
-// of the receiver. It calls getEntry before each attempt, and returns nil or the error of ctx.
-func (webhook *Webhook) postUntilAccepted(ctx context.Context, getEntry func() client.Entry, logger *slog.Logger) error {
-	for delay, attemptCount := minRetryDelay, 1; ; delay, attemptCount = min(2*delay, maxRetryDelay), attemptCount+1 {
-		retryAfter, err := webhook.postEntry(ctx, getEntry())
+// getBatchKey returns the idempotency key of a request.
+func getBatchKey(entries []client.Entry) string {
+	if len(entries) == 1 {
+		return getIdempotencyKey(entries[0])
+	}
+	digest := sha256.New()
+	for _, entry := range entries {
+		digest.Write([]byte(getIdempotencyKey(entry)))
+	}
+	return fmt.Sprintf("batch-%.16x", digest.Sum(nil))
+}
+
+// refusalError is a status other than 2xx.
+type refusalError struct {
+	statusCode int
+	retryAfter time.Duration
+}
+
+func (refusal *refusalError) Error() string { return fmt.Sprintf("status %d", refusal.statusCode) }
+
+// errBatchTooLarge stands for the refusal of a batch that exceeds the limit of its format.
+var errBatchTooLarge = &refusalError{statusCode: http.StatusRequestEntityTooLarge}
+
+// mayDependOnEntries is false for a status that a webhook gives to every request while it is down, busy or wrongly addressed.
+func (refusal *refusalError) mayDependOnEntries() bool {
+	return refusal.statusCode/100 != 3 && !slices.Contains([]int{
+		http.StatusUnauthorized, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusRequestTimeout, http.StatusGone, http.StatusTooManyRequests,
+		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+	}, refusal.statusCode)
+}
+
+// postUntilAnswered repeats the request until the webhook accepts it, refuses it for a reason that may depend on the entries, or ctx ends.
+// It calls getEntries before each attempt, and doubles retryDelay after each wait.
+func (webhook *Webhook) postUntilAnswered(
+	ctx context.Context, getEntries func() []client.Entry, retryDelay *time.Duration, logger *slog.Logger,
+) (*refusalError, error) {
+	for ; ; *retryDelay = min(2**retryDelay, maxRetryDelay) {
+		err := webhook.postEntries(ctx, getEntries()...)
 		if err == nil {
-			if attemptCount > 1 {
-				logger.Info("the webhook has accepted the entry", "attempt_count", attemptCount)
+			if *retryDelay > minRetryDelay {
+				logger.Info("the webhook has accepted the entry")
 			}
-			return nil
+			return nil, nil
 		}
-		if ctx.Err() == nil {
-			logger.Warn("the webhook has not accepted an entry", "error", err, "retry_delay", max(delay, retryAfter))
+		refusal, isRefusal := errors.AsType[*refusalError](err)
+		delay := max(*retryDelay, cmp.Or(refusal, &refusalError{}).retryAfter)
+		if ctx.Err() == nil && refusal != errBatchTooLarge {
+			logger.Warn("the webhook has not accepted an entry", "error", err, "retry_delay", delay)
 		}
-		if err := wait.Sleep(ctx, max(delay, retryAfter)); err != nil {
-			return err
+		if isRefusal && refusal.mayDependOnEntries() {
+			return refusal, nil
+		}
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return nil, err
 		}
 	}
 }
 
-func (webhook *Webhook) postEntry(ctx context.Context, entry client.Entry) (retryAfter time.Duration, err error) {
-	var body []byte
-	if webhook.format == FormatNinjs {
-		body = encodeJSON(convertToNinjs(entry))
-	} else {
-		body = encodeJSON(entry)
+// postEntries makes one attempt.
+func (webhook *Webhook) postEntries(ctx context.Context, entries ...client.Entry) error {
+	body, err := webhook.format.encodeBody(entries, webhook.batchSize > 1)
+	if err != nil {
+		return fmt.Errorf("%w, because the template fails: %w", &refusalError{statusCode: http.StatusUnprocessableEntity}, err)
+	} else if len(entries) > 1 && len(body) > webhook.format.maxBatchBodySize {
+		return errBatchTooLarge
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, webhook.url, bytes.NewReader(body)) // NewWebhook has parsed the URL.
-	request.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"treecast"}}
+	request.Header = http.Header{"Content-Type": {webhook.format.contentType}, "User-Agent": {"treecast"}}
 	maps.Copy(request.Header, webhook.header)
 	request.Host = cmp.Or(webhook.header.Get("Host"), request.Host) // net/http ignores it in request.Header.
-	request.Header.Set("Idempotency-Key", getIdempotencyKey(entry))
+	request.Header.Set("Idempotency-Key", getBatchKey(entries))
 	// After most redirects, net/http sends a GET, whose success would lose the entry.
 	httpClient := http.Client{Transport: webhook.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return 0, errors.Unwrap(err) // err is a *url.Error, which has the URL.
+		return errors.Unwrap(err) // err is a *url.Error, which has the URL.
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseSize) // An error page can repeat the URL or a header, in any encoding.
 	if response.StatusCode/100 == 2 {
-		return 0, nil
+		return nil
 	}
-	return min(parseRetryAfter(response.Header.Get("Retry-After")), maxRetryAfter), fmt.Errorf("status %d", response.StatusCode)
+	return &refusalError{response.StatusCode, min(parseRetryAfter(response.Header.Get("Retry-After")), maxRetryAfter)}
 }
 
 // parseRetryAfter takes a number of seconds or a date. A malformed value gives 0.

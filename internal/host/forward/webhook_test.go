@@ -26,7 +26,7 @@ func TestEveryFailureIsRepeatedWithTheSameRequest(t *testing.T) {
 		const connectionFailure, noAnswer = 0, 1
 		outcomes := []int{connectionFailure, 500, 400, 302, noAnswer, 429, 404, 409, 204}
 		entry := client.Entry{Cursor: "c", ID: "id", Payload: []byte("tip")}
-		webhook, err := NewWebhook("http://127.0.0.1/secret", FormatJSON, []string{"authorization:  Bearer secret\r"})
+		webhook, err := NewWebhook("http://127.0.0.1/secret", FormatJSON, 1, []string{"authorization:  Bearer secret\r"})
 		checkNoError(t, err)
 		var attemptSeconds []float64
 		startTime := time.Now()
@@ -50,7 +50,7 @@ func TestEveryFailureIsRepeatedWithTheSameRequest(t *testing.T) {
 			return response, nil
 		})
 		var log strings.Builder
-		checkNoError(t, webhook.postUntilAccepted(t.Context(), func() client.Entry { return entry }, slog.New(slog.NewTextHandler(&log, nil))))
+		runQueue(t, Forwarder{Webhook: webhook, Logger: slog.New(slog.NewTextHandler(&log, nil))}, entry)
 		if expected := []float64{0, 0.25, 0.75, 1.75, 3.75, 67.75, 367.75, 382.75, 397.75}; !slices.Equal(attemptSeconds, expected) {
 			t.Errorf("the attempts are at %v s; expected %v", attemptSeconds, expected)
 		}
@@ -62,15 +62,15 @@ func TestEveryFailureIsRepeatedWithTheSameRequest(t *testing.T) {
 
 func TestRetryAfterMayBeADate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		webhook, err := NewWebhook("http://127.0.0.1/", FormatJSON, nil)
+		webhook, err := NewWebhook("http://127.0.0.1/", FormatJSON, 1, nil)
 		checkNoError(t, err)
 		for delay, expected := range map[time.Duration]time.Duration{time.Minute: time.Minute, time.Hour: maxRetryAfter, -time.Hour: 0} {
 			webhook.transport = roundTripFunc(func(*http.Request) (*http.Response, error) {
 				header := http.Header{"Retry-After": {time.Now().Add(delay).UTC().Format(http.TimeFormat)}}
 				return &http.Response{StatusCode: http.StatusServiceUnavailable, Header: header, Body: http.NoBody}, nil
 			})
-			if retryAfter, _ := webhook.postEntry(t.Context(), client.Entry{}); retryAfter != expected {
-				t.Errorf("a date in %v gives the delay %v; expected %v", delay, retryAfter, expected)
+			if refusal, _ := errors.AsType[*refusalError](webhook.postEntries(t.Context(), client.Entry{})); refusal.retryAfter != expected {
+				t.Errorf("a date in %v gives the delay %v; expected %v", delay, refusal.retryAfter, expected)
 			}
 		}
 	})
@@ -81,7 +81,7 @@ func FuzzNewWebhook(f *testing.F) {
 	f.Add("127.0.0.1:80/a", "A: b")
 	f.Add("http://127.0.0.1", "A: b\r\nC: d")
 	f.Fuzz(func(t *testing.T, rawURL, headerLine string) {
-		webhook, err := NewWebhook(rawURL, FormatJSON, []string{headerLine})
+		webhook, err := NewWebhook(rawURL, FormatJSON, 1, []string{headerLine})
 		if err != nil {
 			return
 		}
