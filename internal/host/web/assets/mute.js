@@ -1,4 +1,4 @@
-// The muted channel tags. They are all that the page writes to localStorage.
+// The muted channel tags. They are in localStorage.
 
 import { accessStorage, createElement, getElement } from './dom.js';
 import { isAimedClick } from './pointer.js';

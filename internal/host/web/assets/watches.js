@@ -5,6 +5,7 @@ import { createElement, formatCount, getElement, resetField, showNotice, showTex
 import { describeInputError } from './errors.js';
 import { listExclusions, refreshExclusions } from './exclusions.js';
 import { getView, reloadView, showView } from './feed.js';
+import { isNotifying, notifyOfMatches, startNotifications } from './notifications.js';
 import { isAimedClick } from './pointer.js';
 import { revealText } from './text.js';
 
@@ -15,13 +16,15 @@ const SUGGESTED_NAME_LENGTH = 32;
 const [list, dialog] = ['watches', 'watch-dialog'].map(getElement);
 const buttonByName = new Map();
 let watches = [];
+// refreshedWatches is undefined until the node has answered with complete counts.
+let refreshedWatches;
 let refreshCount = 0;
 
 const findWatch = (name) => watches.find((watch) => watch.name === name);
 
 function showWatch(name) {
   const watch = findWatch(name);
-  showView({ text: watch.query, hasWholeWords: watch.whole_words, watchName: name, seenCursor: watch.seen_cursor });
+  if (watch) showView({ text: watch.query, hasWholeWords: watch.whole_words, watchName: name, seenCursor: watch.seen_cursor });
 }
 
 function createButton(name) {
@@ -63,8 +66,9 @@ async function markWatchSeen() {
 // Returns whether the node is still counting. After a failure the list stays as it is.
 async function refreshWatches() {
   const refreshIndex = ++refreshCount;
-  const result = await fetchJSON('GET', '/v1/watches').catch((error) => ({ watches, isUnavailable: error.isUnavailable }));
+  const result = await fetchJSON('GET', '/v1/watches').catch((error) => ({ watches, isFailed: true, isUnavailable: error.isUnavailable }));
   if (refreshIndex === refreshCount) watches = result.watches;
+  if (!result.isFailed && !result.is_counting) refreshedWatches = watches;
   getElement('watch-failure').hidden = !result.isUnavailable;
   renderWatches();
   return result.is_counting;
@@ -126,6 +130,7 @@ async function removeWatch() {
 }
 
 export async function startWatches() {
+  startNotifications();
   getElement('feed').addEventListener('viewchange', renderWatches);
   getElement('add-watch').onclick = () => openDialog('watch');
   getElement('add-exclusion').onclick = () => openDialog('exclusion');
@@ -136,8 +141,9 @@ export async function startWatches() {
   getElement('cancel-watch').onclick = () => dialog.close();
   getElement('remove-watch').onclick = removeWatch;
   for (let isCounting = false; ; await sleep(isCounting ? 0 : POLL_INTERVAL_MS)) {
-    if (!document.hidden) await markWatchSeen().catch(() => {}); // The matches stay new, and the next round repeats it.
-    isCounting = !document.hidden && await refreshWatches();
+    if (!document.hidden && (document.hasFocus() || !isNotifying())) await markWatchSeen().catch(() => {}); // The matches stay new, and the next round repeats it.
+    isCounting = (!document.hidden || isNotifying()) && await refreshWatches();
+    if (!isCounting && refreshedWatches) await notifyOfMatches(refreshedWatches, showWatch);
     if (!document.hidden && !isCounting) await refreshExclusions();
   }
 }
