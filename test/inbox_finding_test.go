@@ -18,6 +18,10 @@ func (tab *browser) submitSearch(text string) {
 	tab.activateControl("#search-form button")
 }
 
+func (tab *browser) disableGrouping() {
+	evaluateScript[chromedp.Void](tab, `document.getElementById('groups-similar').click()`)
+}
+
 func TestInboxSearchStaysCurrent(t *testing.T) {
 	f := startReadingTest(t)
 	f.appendTips("São Paulo", "airport")

@@ -44,6 +44,7 @@ func TestInboxUnderLoad(t *testing.T) {
 	_, err = chromedp.Call(tab.ctx, performance.Enable, performance.EnableParams{})
 	checkNoError(t, err)
 	tab.openInbox(devnet.Node{Config: config.Node{APIAddress: netip.MustParseAddrPort(server.Listener.Addr().String()), APIToken: token}})
+	tab.disableGrouping() // The tips have few distinct words, and so resemble each other.
 	tab.waitForText("#feed-progress", "No tips yet")
 
 	generateMessage, tipCount := newMessageGenerator(t, keys.NetworkID{}, client.MaxPayloadSize), 0

@@ -56,6 +56,7 @@ func TestInboxDrawsEachLineInItsOwnDirection(t *testing.T) {
 		}
 	})
 	tab.openInbox(startWithoutPeers(ctx, t, cluster, 0))
+	tab.disableGrouping() // Two tips differ only in invisible characters.
 	tab.waitForTexts(".tip-text", "all tips", func(texts []string) bool { return len(texts) == len(orderByPayload) })
 	checkOrder := func(selector, text string, expected []string) {
 		order := tab.readVisualOrder(selector, slices.Sorted(slices.Values(expected))...)

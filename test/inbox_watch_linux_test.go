@@ -94,7 +94,7 @@ func TestInboxShowsTheTipsOfARemovedExclusionAndUngroupsOnRequest(t *testing.T) 
 	f.activateControl("[data-action=mute]")
 	f.waitForTips(text+"!", "casino")
 	f.appendTips(text + "?")
-	evaluateScript[chromedp.Void](f.browser, `document.getElementById('groups-similar').click()`)
+	f.disableGrouping()
 	f.waitForTips(text+"?", text+"!", "casino")
 }
 
