@@ -54,10 +54,22 @@ func TestInboxNotifiesInTheBackgroundWithoutContentByDefault(t *testing.T) {
 	evaluateScript[chromedp.Void](f.browser, `document.getElementById('notifies-with-content').click()`)
 	appendAndCheck("(2) Treecast|Treecast: 1 new item|Ports: 2 new items. ＜a>port", "<a>port")
 
-	evaluateScript[chromedp.Void](f.browser, `delete document.hidden, dispatchEvent(new Event('focus')), notifications[1].onclick()`)
+	evaluateScript[chromedp.Void](f.browser, `delete document.hidden, dispatchEvent(new Event('focus')), notifications[1].dispatchEvent(new Event('click')), undefined`)
 	f.waitForText("#feed-title", "Ports")
 	if state := evaluateScript[[]string](f.browser, `[document.title, localStorage.notifications]`); fmt.Sprint(state) != "[Treecast content]" {
 		t.Errorf("the title and the setting are %q", state)
 	}
+
+	// This is what Chromium's own prompt leaves for a file.
+	f.pressKeys("j")
+	evaluateScript[chromedp.Void](f.browser, `Object.defineProperty(Notification, 'permission', {value: 'default'});
+		const start = OscillatorNode.prototype.start;
+		OscillatorNode.prototype.start = function () {
+			start.call(this);
+			notifications = [{title: 'tone', body: this.frequency.value}];
+		};
+		Object.defineProperty(document, 'hidden', {value: true});
+		undefined`)
+	appendAndCheck("(1) Treecast|tone: 880", "port fees")
 	f.checkRecordedEvents(f.proxy.url)
 }

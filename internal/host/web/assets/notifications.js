@@ -28,23 +28,42 @@ export const isNotifying = () => enabledBox.checked;
 
 const isAttended = () => !document.hidden && document.hasFocus();
 
+// Chromium never gives this permission to a file, even if the user allows it.
+const isPermitted = () => globalThis.Notification?.permission === 'granted';
+
+// Returns undefined if the browser shows none. A phone's needs a service worker.
+function createNotification(title, options) {
+  try {
+    return isPermitted() ? new Notification(title, options) : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+// A browser plays it only if the user has clicked or typed in the page.
+function playTone() {
+  if (!navigator.userActivation.hasBeenActive) return;
+  const audio = new AudioContext();
+  const tone = new OscillatorNode(audio, { frequency: 880 });
+  tone.connect(new GainNode(audio, { gain: 0.1 })).connect(audio.destination);
+  tone.onended = () => audio.close();
+  tone.start();
+  tone.stop(audio.currentTime + 0.2);
+}
+
 // Adds count to the one notification. It shows title and text only if the user has asked for content.
 export function notifyUser({ count, title, text, onclick }) {
   if (!isNotifying() || isAttended()) return;
   unseenCount += count;
   document.title = `(${unseenCount}) ${pageTitle}`;
-  if (globalThis.Notification?.permission !== 'granted') return;
   const [summary, renotify] = [formatCount(unseenCount, 'new item'), performance.now() - alertTime > ALERT_INTERVAL_MS];
   if (renotify) alertTime = performance.now();
-  try {
-    shown = new Notification(contentBox.checked ? title : pageTitle, { body: contentBox.checked ? `${summary}. ${text}` : summary, tag: pageTitle, renotify });
-  } catch {
-    return; // A phone's browser needs a service worker for this, and shows only the title.
-  }
-  shown.onclick = () => {
+  shown = createNotification(contentBox.checked ? title : pageTitle, { body: contentBox.checked ? `${summary}. ${text}` : summary, tag: pageTitle, renotify });
+  if (!shown && renotify) playTone();
+  shown?.addEventListener('click', () => {
     focus();
     onclick();
-  };
+  });
 }
 
 function clearNotification() {
@@ -84,13 +103,13 @@ export async function notifyOfMatches(watches, showWatch) {
 
 function renderSettings() {
   contentBox.disabled = !isNotifying();
-  const isBlocked = isNotifying() && globalThis.Notification?.permission !== 'granted';
-  showText(getElement('notification-failure'), isBlocked ? 'The browser does not allow notifications from this page, so only the tab’s title shows the count.' : '');
+  const isBlocked = isNotifying() && !isPermitted();
+  showText(getElement('notification-failure'), isBlocked ? 'The browser does not allow notifications from this page, so it plays a tone and shows the count in the tab’s title.' : '');
 }
 
-async function saveSettings() {
+async function saveSettings({ target }) {
   accessStorage(() => (isNotifying() ? localStorage.setItem(STORAGE_KEY, contentBox.checked ? 'content' : 'count') : localStorage.removeItem(STORAGE_KEY)));
-  if (isNotifying()) await globalThis.Notification?.requestPermission();
+  if (target === enabledBox && isNotifying()) await globalThis.Notification?.requestPermission();
   renderSettings();
 }
 
