@@ -67,7 +67,7 @@ export function createEntryElement(entry, { isThread, filter: { seenCursor, watc
   };
   showText(select('.tip-note'), note);
   select('.new-label').hidden = !seenCursor || getCursorPosition(entry.cursor) <= getCursorPosition(seenCursor);
-  select('.kept-label').hidden = !entry.kept_cursor;
+  showText(select('.kept-label'), entry.archived ? 'From the archive' : entry.kept_cursor ? 'Kept' : '');
   Object.assign(select('time'), { dateTime: entry.received_at, textContent: formatTime(entry.received_at), title: 'When this computer received it' });
   Object.assign(select('.tag'), { textContent: formatTag(entry.tag), title: 'Tips with the same code come from one sender' });
   select('.tag').style.setProperty('--hue', parseInt(entry.tag.slice(0, 4), 16) % 360);
