@@ -17,7 +17,7 @@ const (
 	// maxCopiedCount bounds the reads of the log in one tick.
 	maxCopiedCount = piece.Length
 	// A full archive first loses the copies beyond protectedCopyCount, and only then its oldest ranges.
-	protectedCopyCount = 8
+	protectedCopyCount = 16
 	// Repair leaves repairMargin of the quota, which exceeds a range, so that it fetches nothing that it has just evicted.
 	repairMargin = 32 << 20
 	// A full disk lowers the quota for diskQuotaLifetime.
