@@ -54,12 +54,14 @@ func startReadingTest(t *testing.T) readingFixture {
 }
 
 // startLogServer returns a readingFixture without a browser.
-func startLogServer(t *testing.T) readingFixture {
+func startLogServer(t *testing.T) readingFixture { return startLogServerWith(t, idleBackend{}) }
+
+func startLogServerWith(t *testing.T, backend api.Backend) readingFixture {
 	const token = "0123456789abcdef"
 	opened, err := store.Open(t.TempDir(), inboxlog.Options{RetentionAge: 24 * time.Hour})
 	checkNoError(t, err)
 	t.Cleanup(func() { checkNoError(t, opened.Close()) })
-	server := apitest.StartServer(t, token, api.NewHandler(token, t.TempDir(), idleBackend{}, opened))
+	server := apitest.StartServer(t, token, api.NewHandler(token, t.TempDir(), backend, opened))
 	address := netip.MustParseAddrPort(server.Listener.Addr().String())
 	desk := devnet.Node{Config: config.Node{APIAddress: address, APIToken: token}, Client: client.New(server.URL, token)}
 	return readingFixture{log: opened.Log(), store: opened, desk: desk, proxy: startAPIProxy(t, desk)}

@@ -1,5 +1,6 @@
 import { refreshAmendments } from './amendment.js';
 import { fetchJSON, sleep } from './api.js';
+import { renderBackfill, startBackfill } from './backfill.js';
 import { refreshChannels } from './channels.js';
 import { startComposer } from './composer.js';
 import { startConversations } from './conversation.js';
@@ -57,6 +58,7 @@ function startInbox() {
     focusPane('sidebar');
   };
   startMutes(applyMuteChange);
+  startBackfill();
   startFeed();
   startWatches();
   watchGaps();
@@ -77,6 +79,7 @@ async function runPage() {
     if (!isStarted) startInbox();
     isStarted = true;
     renderHealth(status);
+    renderBackfill(status);
     applyCatchUp(status);
     if (!document.hidden) await refreshChannels();
   }

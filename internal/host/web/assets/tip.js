@@ -10,7 +10,7 @@ const PREVIEW = /^(?:[^\n]*\n){0,5}[^\n]*/;
 const PREVIEW_LENGTH = 600;
 
 const timeFormat = new Intl.DateTimeFormat(undefined, { month: 'short', day: 'numeric', hour: 'numeric', minute: '2-digit' });
-const formatTime = (text) => timeFormat.format(new Date(text));
+export const formatTime = (text) => timeFormat.format(new Date(text));
 
 // With 128 bits shown, nobody can generate a tag that looks like another channel's.
 export const formatTag = (tag) => tag.slice(0, 32).match(/.{8}/g).join(' ');
