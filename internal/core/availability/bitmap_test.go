@@ -34,7 +34,7 @@ func signProposal(network rostertest.Network, keyOwner roster.Index, findings av
 
 // signFindings lets member 3 countersign.
 func signFindings(network rostertest.Network, keyOwner roster.Index, findings availability.Findings) *availability.Bitmap {
-	return signProposal(network, keyOwner, findings).Countersign(network.Roster, 3, network.Keys[3].Identity, 0)
+	return signProposal(network, keyOwner, findings).Countersign(network.Roster, 3, network.Keys[3].Identity, availability.Confirmation{})
 }
 
 func parseBitmap(network rostertest.Network, encoded []byte) (*availability.Bitmap, error) {

@@ -16,6 +16,13 @@ func GetAbsenceLimit(members *roster.Roster, signer roster.Index) float64 {
 	return members.Parameters.FaultBound
 }
 
+// GetEligibleShare returns the share of the relays that senders sample under bitmap, which may be nil, with the credit for its audit.
+// Senders ignore a list that is much longer than the limit.
+func (bitmap *Bitmap) GetEligibleShare(members *roster.Roster) float64 {
+	absentShare := float64(bitmap.Absence().CountAbsent()) / float64(members.RelayCount())
+	return bitmap.AuditLevel().Credit(1 - min(absentShare, schedule.RaiseAbsenceLimit(schedule.ComputeAbsenceLimit(members), bitmap.OfflineShare())))
+}
+
 // IsFromOperator reports whether the operator's node has issued bitmap. Any other monitor may be the corrupt directory.
 func (bitmap *Bitmap) IsFromOperator(members *roster.Roster) bool {
 	operatorNode, _ := members.Directory()
@@ -27,8 +34,8 @@ func (tracker *Tracker) GetUsableAbsence(bitmap *Bitmap) schedule.Absence {
 	if bitmap == nil {
 		return nil
 	}
-	limit := GetAbsenceLimit(tracker.Roster, bitmap.Signer()) + schedule.AbsenceSlack
-	if limit >= schedule.ComputeAbsenceLimit(tracker.Roster) {
+	limit := schedule.RaiseAbsenceLimit(GetAbsenceLimit(tracker.Roster, bitmap.Signer()), bitmap.OfflineShare()) + schedule.AbsenceSlack
+	if limit >= schedule.RaiseAbsenceLimit(schedule.ComputeAbsenceLimit(tracker.Roster), bitmap.OfflineShare()) {
 		return bitmap.Absence()
 	}
 	absentCount := 0

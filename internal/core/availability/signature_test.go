@@ -25,7 +25,7 @@ func TestBitmapNeedsTwoDirectoriesOfOneEpoch(t *testing.T) {
 	network := newNetwork(t)
 	proposal := signProposal(network, 0, availability.Findings{IssuedAt: at(10)})
 	countersign := func(signer, keyOwner roster.Index) *availability.Bitmap {
-		return proposal.Countersign(network.Roster, signer, network.Keys[keyOwner].Identity, 0)
+		return proposal.Countersign(network.Roster, signer, network.Keys[keyOwner].Identity, availability.Confirmation{})
 	}
 	for name, bitmap := range map[string]*availability.Bitmap{
 		"no second signature":                  proposal,
@@ -147,6 +147,22 @@ func TestDirectoryCountersignsNoQuietStrideInABusyNetwork(t *testing.T) {
 		installBitmap(t, at(10), signProposal(network, 0, availability.Findings{IssuedAt: at(10), Stride: test.stride}), directory)
 		if isSigned := directory.GetNewest(at(10)) != nil; isSigned != test.isExpected {
 			t.Errorf("%+v: isSigned is %t", test, isSigned)
+		}
+	}
+}
+
+func TestOfflineShareNeedsTheMonitorAndOneOtherDirectory(t *testing.T) {
+	network := newNetwork(t)
+	for confirmations, expected := range map[[3]bool]float64{{}: 0, {false, true, false}: 0.24} {
+		receiver := newTracker(network)
+		for index, isConfirmed := range confirmations {
+			directory := newDirectory(network, roster.Index(1+index), 0)
+			directory.ConfirmsOfflineShare = func(schedule.Absence, float64) bool { return isConfirmed }
+			installBitmap(t, at(10), signProposal(network, 0, availability.Findings{IssuedAt: at(10), OfflinePercent: 24}), directory)
+			new(link).requireTransfer(t, at(11), directory, receiver)
+		}
+		if share := receiver.GetOfflineShare(at(13)); share != expected {
+			t.Errorf("with the confirmations %v, the offline share is %v; expected %v", confirmations, share, expected)
 		}
 	}
 }

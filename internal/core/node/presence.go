@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/core/presence"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/csprng"
@@ -17,7 +18,9 @@ func (node *Node) createSurveyor(config Config, newGenerator func() *csprng.Gene
 	}
 }
 
-func (node *Node) tickSurveyor(now clock.Local) {
+func (node *Node) tickPresence(now clock.Local) {
+	isClaimed := node.availability.GetNewest(node.now.Network).ClaimedOfflineShare() > 0
+	node.offlineSampler.Tick(now, node.roster, isClaimed && node.monitor == nil && node.prober.HasMajority() && node.availability.IsDirectory(node.self))
 	if node.surveyor != nil {
 		node.surveyor.Tick(now, presence.View{Roster: node.roster, Epoch: node.inbox.Chain.Epoch(), Head: node.inbox.Chain.Head()})
 	}
@@ -29,7 +32,14 @@ func (node *Node) addPresenceStatus(status *Status) {
 	}
 }
 
-func describeTooFewRelays(members *roster.Roster) string {
+// describeRelayShortage returns the message of the warning too_few_relays, or an empty one. bitmap may be nil.
+func describeRelayShortage(members *roster.Roster, bitmap *availability.Bitmap) string {
+	if budget := members.GetChannelBudget(); !budget.HasTooFewRelays {
+		if bitmap.OfflineShare() == 0 || !budget.ExposesSingleTips(bitmap.GetEligibleShare(members)) {
+			return ""
+		}
+		return fmt.Sprintf("%.0f%% of the relays are offline, so colluders could be too many of the others to hide a sender; wait until more are back", 100*bitmap.OfflineShare())
+	}
 	remedy := "more desks must open their port"
 	if count := members.StandbyCount(); count > 0 {
 		remedy = fmt.Sprintf("%d more are on standby, because they are offline or often so; more desks must relay day and night", count)

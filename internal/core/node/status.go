@@ -101,8 +101,8 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
 	warn(status.MemberCount >= roster.MinAnonymousMemberCount && node.roster.GetChannelBudget().HasWeakTrees, "network_too_small",
 		fmt.Sprintf("the roster's trees cannot hide a sender among %d members; the operator must publish a roster with this release's defaults", status.MemberCount))
-	warn(node.roster.GetChannelBudget().HasTooFewRelays, "too_few_relays",
-		describeTooFewRelays(node.roster))
+	shortage := describeRelayShortage(node.roster, node.availability.GetActive(node.now.Network))
+	warn(shortage != "", "too_few_relays", shortage)
 	return status
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
-	"treecast/internal/core/schedule"
 	"treecast/internal/core/token"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
@@ -45,8 +44,6 @@ func (env *environment) hasCurrentEpoch() bool {
 func (env *environment) hasMerge() bool { return env.Roster.Parameters.HasDecoys() }
 
 // getAbsentShare returns the share of the relays that the bitmap in use leaves out, less the credit for its audit.
-// Senders ignore a list that is much longer than the limit.
 func (env *environment) getAbsentShare() float64 {
-	absentShare := float64(env.conditions.Bitmap.Absence().CountAbsent()) / float64(env.Roster.RelayCount())
-	return 1 - env.conditions.Bitmap.AuditLevel().Credit(1-min(absentShare, schedule.ComputeAbsenceLimit(env.Roster)))
+	return 1 - env.conditions.Bitmap.GetEligibleShare(env.Roster)
 }

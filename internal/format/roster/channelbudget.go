@@ -153,6 +153,12 @@ func (channels *ChannelBudget) GetBurstLimit(eligibleShare float64) int {
 // GetConversationBits returns what a conversation may spend apart from uptime.
 func (channels *ChannelBudget) GetConversationBits() float64 { return channels.Bits - conversationBits }
 
+// ExposesSingleTips reports whether a single tip may exceed MaxNamedShare at eligibleShare, and does not at PromisedEligibleShare.
+func (channels *ChannelBudget) ExposesSingleTips(eligibleShare float64) bool {
+	index, _ := getStep(eligibleShare)
+	return channels.burstLimits[0] > 0 && channels.burstLimits[index] == 0
+}
+
 // GetSlowBits returns the charge for a broadcast whose attempts and uptime nobody has measured.
 func (channels *ChannelBudget) GetSlowBits() float64 {
 	return channels.PromisedCost.MeanBits + SlowUptimeBits

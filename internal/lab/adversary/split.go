@@ -87,7 +87,7 @@ func (directory *splitDirectory) Tick(now clock.Local) {
 	if getSecond(round) != getSecond(round-1) && directory.adversary.getSplitBitmap(round) == nil {
 		bitmap := directory.signBitmap(directory.buildFindings(now, status.Chain.Epoch.ID()), round)
 		if stolen := directory.adversary.stolenConfig.Load(); stolen != nil {
-			bitmap = bitmap.Countersign(stolen.Roster, stolen.Self, stolen.Identity, 0)
+			bitmap = bitmap.Countersign(stolen.Roster, stolen.Self, stolen.Identity, availability.Confirmation{})
 		} else {
 			directory.proposals = append(directory.proposals, bitmap)
 		}

@@ -25,7 +25,7 @@ type Presence struct {
 }
 
 // ActivationSurveyCount is a large network's activation delay in surveys.
-var ActivationSurveyCount = int(roster.GetActivationDelay(roster.MinAnonymousMemberCount) / presence.SurveyInterval)
+var ActivationSurveyCount = int(roster.GetActivationDelay(roster.MaxMemberCount) / presence.SurveyInterval)
 
 func (v *validator) checkPresence(scenario *Scenario) {
 	settings := scenario.Presence

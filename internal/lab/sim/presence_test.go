@@ -5,7 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"treecast/internal/core/node"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 	"treecast/internal/lab/checker"
 	"treecast/internal/lab/scenario"
 	"treecast/internal/testutil/scenariotest"
@@ -59,5 +62,33 @@ fault = [{ kind = "partition", share = 0.25, at_s = 2, duration_s = 36 }]`)
 	report := runPlan(t, plan, Options{}).Report
 	if checkRelayCounts(t, report); len(report.RelayChanges) < 2 || report.RelayChanges[0].StandbyCount != 15 {
 		t.Errorf("the relay changes are %+v; expected 15 demotions, and then promotions", report.RelayChanges)
+	}
+}
+
+// cellDropper takes no cell.
+type cellDropper struct{ node.Core }
+
+func (core cellDropper) HandlePacket(now clock.Local, from roster.Index, packet wire.Packet) {
+	if packet.Cell == nil {
+		core.Core.HandlePacket(now, from, packet)
+	}
+}
+
+func TestOfflineRelaysLeaveRoomToExcludeTheDroppers(t *testing.T) {
+	t.Parallel()
+	plan := scenariotest.ParsePlan(t, "warm_up_s = 45\n"+mergingNetwork+"[offline]\nshare = 0.24\n[adversary]\nshare = 0.2\n[[phase]]\nduration_s = 5\nrate = 5\npayload_size = 64\n")
+	recorder := &statusRecorder{}
+	runPlan(t, plan, Options{WorkerCount: 1, WrapCore: func(core node.Core, config node.Config) node.Core {
+		if config.Self == plan.Directories[1] {
+			recorder.Core = core
+			return recorder
+		} else if plan.Peers[config.Self].IsAdversary {
+			return cellDropper{core}
+		}
+		return core
+	}})
+	// The fault bound alone has room for 11%.
+	if status := recorder.statuses[45]; status.ExcludedShare < 0.17 || status.HopSuccess < 0.9 {
+		t.Errorf("%.2f of the relays are excluded, and %.2f of the hops succeed", status.ExcludedShare, status.HopSuccess)
 	}
 }
