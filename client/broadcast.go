@@ -108,6 +108,8 @@ type Submission struct {
 	// AcceptsExposure is the sender's consent to being identified. Without it, a node with
 	// Status.NeedsConsent refuses all but a public submission with CodeConsentRequired.
 	AcceptsExposure bool
+	// IsQueueable makes a desk that is cut off store the tip, instead of refusing it with CodeBusy. A later tip of an anonymous channel is still refused.
+	IsQueueable bool
 
 	// Kind is KindTip if it is empty. Only a tip can have a Channel, and only a retraction an empty Payload.
 	Kind Kind
@@ -152,7 +154,7 @@ func (client *Client) Submit(ctx context.Context, submission Submission, timeout
 	for name, isSet := range map[string]bool{
 		"signed": submission.IsSigned, "lookup": submission.IsLookup, "unlimited": submission.IsUnlimited, "public": submission.IsPublic,
 		"last": submission.IsLast, "new_channel": submission.IsNewChannel,
-		"accept_exposure": submission.AcceptsExposure, "tip_published": submission.IsTipPublished,
+		"queue": submission.IsQueueable, "accept_exposure": submission.AcceptsExposure, "tip_published": submission.IsTipPublished,
 	} {
 		if isSet {
 			query.Set(name, "true")

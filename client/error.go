@@ -40,6 +40,8 @@ const (
 	CodeConsentRequired ErrorCode = "consent_required"
 	// CodeNotCancellable: the broadcast may have left the node, or has pending successors.
 	CodeNotCancellable ErrorCode = "not_cancellable"
+	// CodeNotDeferred: the tip does not have ReasonDeferred.
+	CodeNotDeferred ErrorCode = "not_deferred"
 	// CodeBroadcastCancelled: the broadcast was cancelled, and is never sent.
 	CodeBroadcastCancelled ErrorCode = "broadcast_cancelled"
 	// CodeRevoked: the operator has shut this node out, so a repeat cannot succeed.

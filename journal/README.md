@@ -25,6 +25,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Counting only the relays that are present](counting-present-relays.md)
 - [Telling a minority partition from a healthy network](majority-evidence.md)
 - [Memory under forging](orphan-memory.md)
+- [Splitting the outbox, and showing it to its sender](visible-outbox.md)
 - [The outbox and admission on the chain](outbox-on-the-chain.md)
 - [Proven time](proven-time.md)
 - [An outbox from an older disk](restored-outbox.md)
@@ -46,6 +47,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [First hops that spare suspects, and adapt](first-hop-attacks.md)
 - [No signature on a channel's first message](first-message-signature.md)
 - [The joint attacker sets the leak budget](joint-attacker.md)
+- [Deferring a tip after an outage of its link](link-outages.md)
 - [Forward-secure generators](forward-secure-generators.md)
 - [The tail of the latency on real processes](latency-tail.md)
 - [The leak budget and the channel limit](leak-budget.md)

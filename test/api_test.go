@@ -165,6 +165,8 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 
 	var receipt client.Receipt
 	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/broadcasts?channel=a&unlimited=true&timeout=0s", "first", 202), &receipt))
+	api.checkResponse(ctx, "GET /v1/broadcasts", "", 200)
+	api.checkResponse(ctx, "PATCH /v1/broadcasts/"+receipt.ID+"?release=true", "", 409)
 	api.checkResponse(ctx, "POST /v1/broadcasts?channel=a&new_channel=true", "unlinked", 409)
 	api.checkResponse(ctx, "POST /v1/broadcasts?channel=b&timeout=2m", "second", 201)
 	api.checkResponse(ctx, "POST /v1/broadcasts", strings.Repeat("x", client.MaxPayloadSize+1), 413)

@@ -37,6 +37,8 @@ func (idleBackend) GetStatus(context.Context) (api.Status, error) { return api.S
 
 func (idleBackend) ListChannels(context.Context) ([]outbox.ChannelSummary, error) { return nil, nil }
 
+func (idleBackend) ListProgress(context.Context) ([]outbox.Progress, error) { return nil, nil }
+
 // readingFixture is a browser, and a real log that a test appends to behind the real handler and a proxy.
 type readingFixture struct {
 	*browser

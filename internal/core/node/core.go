@@ -67,6 +67,10 @@ type Core interface {
 	CancelBroadcast(id message.ID) error
 	// CancelWithDependents is CancelBroadcast, and also ends the broadcasts that need this one. It returns the later ones of its channel.
 	CancelWithDependents(id message.ID) ([]outbox.Successor, error)
+	// ListProgress describes this node's pending and failed tips.
+	ListProgress() []outbox.Progress
+	// ReleaseBroadcast ends the deferral of a tip, at the risk of revealing its sender.
+	ReleaseBroadcast(id message.ID) error
 	// ListChannels describes this node's channels.
 	ListChannels() []outbox.ChannelSummary
 	// CloseChannel erases a channel. The result appears in Actions.Closures.

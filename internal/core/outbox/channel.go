@@ -60,6 +60,7 @@ const (
 	EndUnlisted
 	EndCancelled
 	EndUnlocated
+	EndReleased
 )
 
 // NewError returns the refusal of a submission to a channel that has ended for this cause.
@@ -73,6 +74,7 @@ func (cause EndCause) NewError() error {
 		EndFailure:     "one of its broadcasts has failed",
 		EndRestored:    "this node was restored from a backup, which may lack the channel's latest broadcasts",
 		EndCancelled:   "one of its broadcasts was cancelled",
+		EndReleased:    "one of its tips was released before the end of its deferral, which may have revealed its sender",
 		EndUnlocated:   "this node was away for longer than the network's history, and has missed the listings of its broadcasts",
 		EndUnlisted:    "the network's directories have no record of its last broadcast",
 	}[cause])

@@ -40,6 +40,11 @@ func (e *Entry) IsFinal() bool { return e.Receipt.State > StatePending }
 // IsRenewalUnstored reports whether the present version of Message awaits a write.
 func (e *Entry) IsRenewalUnstored() bool { return e.isRenewalUnstored }
 
+// IsClosed reports whether a client has closed the entry's channel. A final record then keeps no ID on disk, and a restart gives it no sequence.
+func (e *Entry) IsClosed() bool {
+	return e.IsChannelClosed || e.closureID != 0 || e.Receipt.Sequence == 0
+}
+
 // GetReportedState hides an outcome until it is stored, so that no client sees it change.
 func (e *Entry) GetReportedState() State {
 	if e.isOutcomeUnstored {

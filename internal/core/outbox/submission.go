@@ -52,6 +52,8 @@ type Submission struct {
 	Owner Owner
 	// MayHaveLeft: an earlier process may have sent the same message, so it cannot be cancelled.
 	MayHaveLeft bool
+	// IsQueueable: a node that is cut off stores the tip instead of answering busy.
+	IsQueueable bool
 	// AcceptsExposure: the sender consents to a broadcast that this desk cannot hide.
 	AcceptsExposure bool
 	// Refusal, if not nil, is the result of a new submission that a ready outbox would store. A repeat still gets its Receipt.

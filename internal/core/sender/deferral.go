@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
+	"math"
 	"time"
 
 	"treecast/internal/format/clock"
@@ -19,11 +19,15 @@ import (
 //
 // The deferral covers the tips that were pending. However short the outage, colluders would name their sender by always guessing the desk that has just
 // returned. So they wait for a uniform part of roster.Roster.ComputeReturnSpread (journal/bugs/short-outage-names-sender.md).
+// Sending can cause a stop, a suspension or a stalled disk, so that holds even if every tip meets one. An outage of the link does not
+// depend on the outbox. It meets few tips unless many desks have one, and needs only computeLinkSpread (journal/link-outages.md).
 
 const (
 	// maxReturnPosterior is about how often colluders are right if they accuse a desk because it has just returned.
 	maxReturnPosterior = 0.02
 	maxHold            = time.Hour
+	// maxDetectionDelay is for how long a link can lose or delay all cells before the node's probes show that.
+	maxDetectionDelay = 6 * time.Second
 )
 
 // departure is what outages require of one tip. No burst starts before heldUntil and deferral.until.
@@ -127,11 +131,18 @@ func (sender *Sender) recordStall() {
 	}
 }
 
+// endedOutage describes the time since other members last heard the available node.
+type endedOutage struct {
+	isVisible, isHostAffected bool
+	duration                  time.Duration
+}
+
 // drawDeferrals applies to a broadcast that has returned too, because the node may be about to learn that it was dropped.
-func (sender *Sender) drawDeferrals(now clock.Instant, isAfterOutage bool) {
+func (sender *Sender) drawDeferrals(now clock.Instant, outage endedOutage) {
 	shares, running := sender.drawShares(), sender.listRunningDeferrals(now.Local)
 	for waiting := range sender.store.Pending {
-		hasWaited := waiting.isResumed || isAfterOutage && now.Network.Sub(waiting.SubmittedAt) > MinVisibleOutage
+		isLinkOutage := !waiting.isResumed && !outage.isHostAffected
+		hasWaited := waiting.isResumed || outage.isVisible && now.Network.Sub(waiting.SubmittedAt) > MinVisibleOutage
 		waiting.isResumed = false
 		// A flapping link must not prolong a deferral for ever.
 		if !hasWaited || !waiting.isAnonymous() || !waiting.canSend() || now.Local < waiting.deferral.until {
@@ -142,8 +153,25 @@ func (sender *Sender) drawDeferrals(now clock.Instant, isAfterOutage bool) {
 		}
 		// It follows the other waits, which are too regular to hide a return.
 		from, spread := max(now.Local, waiting.decideAt, waiting.throttledUntil), waiting.getDeferralSpread(now.Network)
+		if isLinkOutage && !waiting.hasPassedHour() {
+			spread = min(spread, waiting.computeLinkSpread(outage.duration))
+		}
 		waiting.deferral = deferral{until: from.Add(shares.getDelay(waiting.draw, spread)), latestAt: from.Add(spread)}
 	}
+}
+
+// computeLinkSpread returns J after an outage of the link. Guessing a desk that has just recovered names at most the share
+// T / (N * J) of all tips through those that it has kept back for the time T, however often links fail. So J is at least:
+//   - the whole T, which makes the desk at most twice as likely as another;
+//   - what keeps the guess within roster.MaxNamedShare of the retried tips. Only those of maxDetectionDelay lose an attempt, and the skipped ones hide them;
+//   - what limits the evidence against a channel or a conversation to roster.SlowUptimeBits.
+func (t *tip) computeLinkSpread(outageDuration time.Duration) time.Duration {
+	spread := float64(outageDuration + maxDetectionDelay)
+	if t.isInAnonymousChannel() {
+		spread /= math.Exp2(roster.SlowUptimeBits) - 1
+	}
+	skippedCount := t.Roster.GetChannelBudget().SkipShare * float64(t.Roster.GetAnonymitySetSize())
+	return time.Duration(max(spread, float64(maxDetectionDelay)*(1/roster.MaxNamedShare-1)/max(skippedCount, 1)))
 }
 
 // listRunningDeferrals returns the latest deferral that each broadcast has or awaits. A further outage leaves that in
@@ -176,29 +204,4 @@ func (t *tip) getDeferralSpread(now clock.Network) time.Duration {
 		return spread
 	}
 	return min(spread, max(sendableUntil.Sub(now)-expiryMargin, 0)/2)
-}
-
-// GetDeferralWarning describes the wait of the broadcasts that are deferred or held, or returns "". It
-// has only an upper bound, because the time at which a broadcast leaves would identify it.
-func (sender *Sender) GetDeferralWarning() string {
-	latestAt := clock.Local(0)
-	for e := range sender.store.Pending {
-		if e.phase == phaseReturned || !e.isAnonymous() {
-			continue
-		}
-		if sender.tickedAt < e.throttledUntil {
-			latestAt = max(latestAt, e.throttledUntil)
-		}
-		if sender.tickedAt < e.deferral.until {
-			latestAt = max(latestAt, e.deferral.latestAt)
-		}
-		if sender.tickedAt < e.heldUntil {
-			latestAt = max(latestAt, sender.holds.endAt)
-		}
-	}
-	if latestAt == 0 {
-		return ""
-	}
-	return fmt.Sprintf("a tip follows an outage of this desk or has had many attempts, and waits so that its arrival does not reveal its sender; "+
-		"it leaves at a random time within %d minutes, so keep Treecast running and do not send it again", int(latestAt.Sub(sender.tickedAt)/time.Minute)+1)
 }

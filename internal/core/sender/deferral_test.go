@@ -12,6 +12,8 @@ import (
 	"treecast/internal/core/sender"
 	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
+	"treecast/internal/format/roster"
+	"treecast/internal/testutil/rostertest"
 )
 
 // returnSpreadRounds is the longest deferral in a newLongLivedFixture, unless an hour has passed.
@@ -26,27 +28,67 @@ func (f *fixture) restartAndAwaitDeferral() {
 	}
 }
 
-func TestReleaseAfterAShortOutageDoesNotShowWhenTheNodeReturned(t *testing.T) {
-	const sampleCount, resumeRound = 40, 6
-	f := newLongLivedFixture(t)
-	for name, interrupt := range outages {
-		var delays []int
-		for sample := range sampleCount {
-			f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
-			f.resetNetwork()
-			f.Tick(f.getTime())
-			sent := f.submit("")
-			interrupt(f, resumeRound)
-			delays = append(delays, f.measureDeferral(sent)...)
-		}
-		// The Kolmogorov-Smirnov distance from the uniform distribution, at a level of 1%.
-		slices.Sort(delays)
-		for index, delay := range delays {
-			if math.Abs(float64(delay)/returnSpreadRounds-float64(index)/sampleCount) > 1.63/math.Sqrt(sampleCount) {
-				t.Fatalf("%s: the delays are %v s; expected a uniform spread over %d s", name, delays, returnSpreadRounds)
-			}
+// sampleDeferrals returns the sorted delays of submission after an outage that ends in resumeRound.
+func (f *fixture) sampleDeferrals(submission outbox.Submission, interrupt func(*fixture, int), resumeRound int) (delays []int) {
+	for sample := range 40 {
+		f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
+		f.resetNetwork()
+		f.Tick(f.getTime())
+		sent := f.submitMany(submission, 1)[0]
+		interrupt(f, resumeRound)
+		delays = append(delays, f.measureDeferral(sent)...)
+	}
+	slices.Sort(delays)
+	return delays
+}
+
+// checkUniformDelays uses the Kolmogorov-Smirnov distance, at a level of 1%.
+func checkUniformDelays(t *testing.T, name string, delays []int, spreadRounds float64) {
+	t.Helper()
+	for index, delay := range delays {
+		if sampleCount := float64(len(delays)); math.Abs(float64(delay)/spreadRounds-float64(index)/sampleCount) > 1.63/math.Sqrt(sampleCount) {
+			t.Fatalf("%s: the delays are %v s; expected a uniform spread over %.0f s", name, delays, spreadRounds)
 		}
 	}
+}
+
+var linkOutageNames = []string{"no trees", "lost cells", "unnoticed cut", "partition"}
+
+func TestReleaseAfterAShortOutageOfTheHostDoesNotShowWhenTheNodeReturned(t *testing.T) {
+	f := newLongLivedFixture(t)
+	for _, name := range []string{"restart", "suspend", "full disk"} {
+		checkUniformDelays(t, name, f.sampleDeferrals(outbox.Submission{Payload: tip}, outages[name], 6), returnSpreadRounds)
+		// A node that wakes from a suspension or recovers its disk can be cut off at first.
+		checkUniformDelays(t, name+" and partition", f.sampleDeferrals(outbox.Submission{Payload: tip}, func(f *fixture, resumeRound int) {
+			outages[name](f, resumeRound-5)
+			outages["partition"](f, resumeRound)
+		}, 11), returnSpreadRounds)
+	}
+}
+
+func TestReleaseAfterAnOutageOfTheLinkIsSpreadInProportionToIt(t *testing.T) {
+	const outageRounds, detectionRounds = 40, 6
+	f := newLongLivedFixture(t)
+	f.SetRoster(rostertest.NewNetwork(t, 1000, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = roster.NewDefaultParameters(1000)
+	}).Roster)
+	for _, name := range linkOutageNames {
+		checkUniformDelays(t, name, f.sampleDeferrals(outbox.Submission{Payload: tip}, outages[name], outageRounds), outageRounds+detectionRounds)
+	}
+	channelFactor := 1 / (math.Exp2(roster.SlowUptimeBits) - 1)
+	checkUniformDelays(t, "channel", f.sampleDeferrals(nextInChannel, outages["partition"], outageRounds), channelFactor*(outageRounds+detectionRounds))
+}
+
+// The plain trees of this network skip no attempts, so a guess after the shortest outage would name too many of its retried tips.
+func TestShortOutageOfTheLinkDefersLongerIfFewTipsAreRetried(t *testing.T) {
+	const detectionRounds = 6
+	f := newLongLivedFixture(t)
+	checkUniformDelays(t, "partition", f.sampleDeferrals(outbox.Submission{Payload: tip}, outages["partition"], 5), detectionRounds*(1/roster.MaxNamedShare-1))
+}
+
+func TestLongOutageOfTheLinkDefersNoLongerThanARestart(t *testing.T) {
+	f := newLongLivedFixture(t)
+	checkUniformDelays(t, "partition", f.sampleDeferrals(nextInChannel, outages["partition"], 120), returnSpreadRounds)
 }
 
 func TestOutageDefersNothingInASmallNetworkOrIfNobodyCanSeeIt(t *testing.T) {

@@ -32,10 +32,10 @@ func (t *tip) findOutageObstacle() obstacle {
 		return obstacleNone
 	case t.uptime.isAway() || t.isResumed:
 		return obstacleOutage
-	case t.tickedAt < t.deferral.until:
-		return obstacleDeferral
 	case t.awaitsPredecessor:
 		return obstaclePredecessor
+	case t.tickedAt < t.deferral.until:
+		return obstacleDeferral
 	case t.tickedAt < t.heldUntil:
 		return obstacleHold
 	}

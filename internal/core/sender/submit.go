@@ -49,7 +49,8 @@ func (sender *Sender) Submit(now clock.Network, submission outbox.Submission) (o
 	if err != nil {
 		return outbox.Receipt{}, err
 	}
-	if err := cmp.Or(sender.checkArrivalLimit(channel), sender.checkCapacity(now, channel, submission), submission.Refusal, sender.account.checkSeries(channel, submission)); err != nil {
+	now, admissionProbability, err := sender.admitSubmission(now, channel, submission)
+	if err := cmp.Or(sender.checkArrivalLimit(channel), err, submission.Refusal, sender.account.checkSeries(channel, submission)); err != nil {
 		return outbox.Receipt{}, err
 	}
 	if submission.Seed != nil && channel.Last.Sequence == 0 {
@@ -78,7 +79,7 @@ func (sender *Sender) Submit(now clock.Network, submission outbox.Submission) (o
 	}
 	record.Sealed = submission.SealReceipt(sender.Random, record.Receipt)
 	added := &tip{Entry: outbox.Entry{Record: record}, environment: &sender.environment, transmission: transmission{
-		phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: sender.conditions.AdmissionProbability, amendedIDs: submission.AmendedIDs,
+		phase: phaseDue, prepaidBits: prepaidBits, admissionProbability: admissionProbability, amendedIDs: submission.AmendedIDs,
 	}}
 	added.awaitsPredecessor = added.awaitsAmended() ||
 		slices.ContainsFunc(sender.store.List(), func(e *tip) bool { return e.Receipt.Tag == record.Receipt.Tag && e.holdsSuccessors() })
@@ -120,16 +121,49 @@ func (sender *Sender) buildRecord(now clock.Network, channel outbox.Channel, sub
 	return record, nil
 }
 
+const fullQueueReason = "too many of this node's broadcasts are pending"
+
+// admitSubmission returns the time at which to sign submission and the admission probability that it has passed, or a *BusyError.
+func (sender *Sender) admitSubmission(now clock.Network, channel outbox.Channel, submission outbox.Submission) (clock.Network, float64, error) {
+	var refusal *outbox.BusyError
+	switch conditions := sender.conditions; {
+	case !conditions.isReady():
+		refusal = sender.newUnreadyError(conditions.NotReadyReason)
+	case conditions.NoTreeReason != "" && !channel.IsPublic:
+		refusal = &outbox.BusyError{Reason: conditions.NoTreeReason, RetryAfter: busyRetryDelay}
+	default:
+		return now, conditions.AdmissionProbability, sender.checkCapacity(now, channel, submission)
+	}
+	// The node is cut off. A queued tip passes the network's admission when its first burst starts.
+	signedAt := sender.getProvenTime(now)
+	switch {
+	case !submission.IsQueueable || submission.MayHaveLeft || refusal.IsStarting || sender.conditions.IsRevoked || signedAt == 0:
+	case channel.Last.Sequence > 0 && !channel.IsUnlimited && sender.Roster.IsLarge():
+		// The channel pays for an outage before its next tip, and the price depends on when the outage ends.
+		refusal.Reason += "; a later tip of an anonymous channel cannot be queued, because its delay would show this desk's outage"
+	case sender.isQueueFull(channel.IsPublic):
+		refusal.Reason += "; " + fullQueueReason
+	default:
+		return signedAt, 0, nil
+	}
+	return now, 0, refusal
+}
+
+// getProvenTime returns a time that the network has certainly reached, or 0. The time of a node that is cut off may be
+// wrong. A renewal corrects an hour that is too early, and nothing corrects one that is too late.
+func (sender *Sender) getProvenTime(now clock.Network) clock.Network {
+	if sender.readyAt == (clock.Instant{}) {
+		return min(now, max(getSigningTime(sender.Inbox.Chain.Head()), sender.uptime.currentUntil))
+	}
+	return sender.readyAt.Network.Add(sender.tickedAt.Sub(sender.readyAt.Local))
+}
+
 // checkCapacity returns a *BusyError if a new broadcast could not be sent in time.
 func (sender *Sender) checkCapacity(now clock.Network, channel outbox.Channel, submission outbox.Submission) error {
 	var reason string
 	switch conditions, needsToken := sender.conditions, sender.conditions.areTokensRequired(); {
-	case !conditions.isReady():
-		return sender.newUnreadyError(conditions.NotReadyReason)
-	case conditions.NoTreeReason != "" && !channel.IsPublic:
-		reason = conditions.NoTreeReason
 	case sender.isQueueFull(channel.IsPublic), conditions.IsLoaded && !channel.IsPublic && sender.hasStandingQueue(now, submission):
-		reason = "too many of this node's broadcasts are pending"
+		reason = fullQueueReason
 	case !sender.Inbox.HasPoolRoom(needsToken), channel.Last.Sequence > 0 && !sender.Inbox.HasBufferRoom(needsToken):
 		reason = "too many of the network's broadcasts await the directories"
 	case needsToken && channel.IsPublic:
@@ -147,7 +181,7 @@ func (sender *Sender) checkCapacity(now clock.Network, channel outbox.Channel, s
 }
 
 // newUnreadyError returns the *BusyError for a reason that every start has.
-func (sender *Sender) newUnreadyError(reason string) error {
+func (sender *Sender) newUnreadyError(reason string) *outbox.BusyError {
 	if sender.tickedAt < sender.scanner.check.startedAt.Add(maxStartDuration) && !sender.conditions.IsRevoked {
 		return &outbox.BusyError{Reason: reason, RetryAfter: startRetryDelay, IsStarting: true}
 	}

@@ -63,7 +63,7 @@ type transmission struct {
 	// omit those that began beyond the fault bound, and apply once the network is within the bound.
 	seriesCount, recoveredSeriesCount float64
 	recoveredDecideAt                 clock.Local
-	// admissionProbability applied to the submission. It is 0 after a restart.
+	// admissionProbability applied to the submission. It is 0 for a queued tip, and after a restart.
 	admissionProbability float64
 
 	// No burst starts before throttledUntil (backoff.go).

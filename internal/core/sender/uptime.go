@@ -40,6 +40,10 @@ const (
 // uptime is the record of when the node was available.
 type uptime struct {
 	state uptimeState
+	// isHostAffected: since the node was last available, it has started, been paused or had a failing disk. Any other outage is one of its link.
+	isHostAffected bool
+	// observedAt is the time of the last Tick.
+	observedAt clock.Instant
 	// resumedAt is the end of the latest outage, visible or not.
 	resumedAt clock.Local
 	// heardAt is when other members are last known to have heard the available node. It is zero before that.
@@ -57,7 +61,7 @@ type uptime struct {
 
 func newUptime(snapshot outbox.Snapshot, head *chain.Header) uptime {
 	return uptime{
-		sendableUntil: getSigningTime(head), currentUntil: snapshot.CurrentUntil, holdInterval: snapshot.HoldInterval,
+		isHostAffected: true, sendableUntil: getSigningTime(head), currentUntil: snapshot.CurrentUntil, holdInterval: snapshot.HoldInterval,
 		outages: slices.Clone(snapshot.Outages), shortOutages: slices.Clone(snapshot.ShortOutages),
 	}
 }
@@ -72,9 +76,10 @@ func (u *uptime) isAway() bool { return u.state == uptimeAway }
 // followUptime records a Tick, and holds and defers tips if that ends an outage.
 func (sender *Sender) followUptime(now clock.Instant) {
 	u, isPaused := &sender.uptime, now.Local.Sub(sender.tickedAt) > maxTickInterval
-	// Local time can stop during a suspension, and network time can step back.
-	isVisible := u.heardAt == clock.Instant{} || max(now.Local.Sub(u.heardAt.Local), now.Network.Sub(u.heardAt.Network)) > MinVisibleOutage
-	sender.tickedAt = now.Local
+	silentDuration := measureInterval(u.heardAt, now)
+	isVisible := u.heardAt == clock.Instant{} || silentDuration > MinVisibleOutage
+	u.isHostAffected = u.isHostAffected || sender.conditions.IsDiskFailing || measureInterval(u.observedAt, now) > MinVisibleOutage
+	sender.tickedAt, u.observedAt = now.Local, now
 	if !sender.conditions.isAvailable(now.Local) {
 		u.recordAbsence(isVisible)
 		return
@@ -86,11 +91,17 @@ func (sender *Sender) followUptime(now clock.Instant) {
 		u.consumeHoldInterval(now.Network)
 	}
 	if isVisible || slices.ContainsFunc(sender.store.List(), func(t *tip) bool { return t.isResumed }) {
-		sender.drawDeferrals(now, isVisible)
+		sender.drawDeferrals(now, endedOutage{isVisible, u.isHostAffected, silentDuration})
 	}
 	silence := max(now.Local.Sub(cmp.Or(sender.conditions.LastReplyAt, now.Local)), 0)
 	u.heardAt, u.sendableUntil = clock.Instant{Local: now.Local.Add(-silence), Network: now.Network.Add(-silence)}, now.Network
+	u.isHostAffected = false
 	sender.recordUptime(now.Network)
+}
+
+// measureInterval uses both clocks, because local time can stop during a suspension, and network time can step back.
+func measureInterval(from, until clock.Instant) time.Duration {
+	return max(until.Local.Sub(from.Local), until.Network.Sub(from.Network))
 }
 
 // recordAbsence suspends the hold interval.

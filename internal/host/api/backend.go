@@ -34,6 +34,10 @@ type Backend interface {
 	CancelBroadcast(ctx context.Context, id message.ID) (outbox.Receipt, error)
 	// CancelWithDependents is CancelBroadcast for sender.Sender.CancelWithDependents. It returns the successors with an error too.
 	CancelWithDependents(ctx context.Context, id message.ID) (outbox.Receipt, []outbox.Successor, error)
+	// ListProgress describes the pending and failed tips of all tokens.
+	ListProgress(ctx context.Context) ([]outbox.Progress, error)
+	// ReleaseBroadcast ends the deferral of a tip.
+	ReleaseBroadcast(ctx context.Context, id message.ID) (outbox.Receipt, error)
 	// GetConversationLog returns the node's index of replies and amendments.
 	GetConversationLog() *conversation.Log
 	// ListChannels describes this node's channels.

@@ -129,6 +129,9 @@ func readSubmission(request *http.Request, query url.Values) (submission outbox.
 	if submission.AcceptsExposure, err = parseFlag(query, "accept_exposure"); err != nil {
 		return submission, err
 	}
+	if submission.IsQueueable, err = parseFlag(query, "queue"); err != nil {
+		return submission, err
+	}
 	if query.Has("expected_tag") {
 		tag, err := hex.DecodeString(query.Get("expected_tag"))
 		if err != nil || len(tag) != len(message.Tag{}) || message.Tag(tag) == (message.Tag{}) {

@@ -19,7 +19,7 @@ import (
 const authorPathPrefix = "/v1/authors/"
 
 // commonParameterNames apply to a submission of any kind.
-var commonParameterNames = []string{"kind", "lookup", "timeout", "accept_exposure"}
+var commonParameterNames = []string{"kind", "lookup", "timeout", "accept_exposure", "queue"}
 
 // parameterNamesByKind lists the other parameters of a submission.
 var parameterNamesByKind = map[client.Kind][]string{

@@ -31,6 +31,7 @@ type fakeBackend struct {
 	receipt  outbox.Receipt
 	status   Status
 	channels []outbox.ChannelSummary
+	progress []outbox.Progress
 	err      error
 	// storedRun is set by StoreUptime, which returns writeErr.
 	storedRun outbox.Run
@@ -61,6 +62,14 @@ func (backend *fakeBackend) CancelWithDependents(context.Context, message.ID) (o
 }
 
 func (*fakeBackend) SearchArchive(string, clock.Network) error { return nil }
+
+func (backend *fakeBackend) ListProgress(context.Context) ([]outbox.Progress, error) {
+	return backend.progress, backend.err
+}
+
+func (backend *fakeBackend) ReleaseBroadcast(context.Context, message.ID) (outbox.Receipt, error) {
+	return backend.receipt, backend.err
+}
 
 func (*fakeBackend) GetConversationLog() *conversation.Log { return nil }
 

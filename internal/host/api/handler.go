@@ -23,7 +23,7 @@ const transferTimeout = 30 * time.Second
 const receiptPathPrefix = "/v1/broadcasts/"
 
 var submissionParameterNames = []string{
-	"channel", "new_channel", "expected_tag", "unlimited", "public", "last", "lookup", "timeout", "accept_exposure",
+	"channel", "new_channel", "expected_tag", "unlimited", "public", "last", "lookup", "timeout", "accept_exposure", "queue",
 	"kind", "to", "signed", "last_revision", "linked_count", "tip_published",
 }
 
@@ -71,8 +71,10 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 	handler.watches = &watchTable{storage: log, removals: loadRemovalCounter(sessionDirectory)}
 	handler.routes = []route{
 		{http.MethodPost, "/v1/broadcasts", accessSend, submissionParameterNames, handler.serveSubmission},
+		{http.MethodGet, "/v1/broadcasts", accessSend, nil, handler.serveOutbox},
 		{http.MethodDelete, "/v1/broadcasts", accessSend, nil, handler.serveTipCancellation},
 		{http.MethodGet, receiptPathPrefix + "{id}", accessSend, nil, handler.serveReceipt},
+		{http.MethodPatch, receiptPathPrefix + "{id}", accessSend, []string{"release", "accept_exposure"}, handler.serveRelease},
 		{http.MethodDelete, receiptPathPrefix + "{id}", accessSend, nil, handler.serveCancellation},
 		{http.MethodGet, "/v1/replies", accessRead, []string{"after"}, handler.serveReplies},
 		{http.MethodGet, authorPathPrefix + "{key}", accessRead, nil, handler.serveTipStatus},
@@ -192,7 +194,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 }
 
 type responseBody interface {
-	client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
+	client.Outbox | client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
 		client.ExclusionList |
 		client.NamedToken | client.TokenList | client.ReplyList | client.Annotation | *client.Error | struct{}
 }

@@ -54,7 +54,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	}{
 		{"GET /assets/../web.go", "", 404, "not_found"},
 		{"GET /v1//status", "", 404, "not_found"},
-		{"GET /v1/broadcasts", "", 405, "method_not_allowed"},
+		{"PUT /v1/broadcasts", "", 405, "method_not_allowed"},
 		{"DELETE /v1/messages", "", 405, "method_not_allowed"},
 		{"POST /v1/broadcasts", "", 400, "invalid_request"},
 		{"POST /v1/broadcasts", strings.Repeat("x", 4097), 413, "payload_too_large"},

@@ -57,35 +57,54 @@ func restoreName(err error, encrypted, name string) error {
 }
 
 // The outbox.Owner of a named token is a nonce, its MAC under processKey, and its MAC under the token's namespaceKey. That of the
-// api_token is random. The disk has neither key, so it cannot tell the owners apart.
+// api_token has random bytes in place of the first MAC, and another MAC under processKey in place of the second.
+// The disk has neither key, so it cannot tell the owners apart.
 const ownerNonceSize, ownerProcessEnd = 4, 8
 
 func (backend *namespacedBackend) drawOwner(key namespaceKey) (owner outbox.Owner) {
 	_, _ = rand.Read(owner[:]) // It never fails.
+	signed := backend.signOwner(owner, key)
 	if key == nil {
-		return owner
+		copy(signed[ownerNonceSize:ownerProcessEnd], owner[ownerNonceSize:])
 	}
-	return backend.signOwner(owner, key)
+	return signed
 }
 
 // signOwner keeps only the nonce of owner.
 func (backend *namespacedBackend) signOwner(owner outbox.Owner, key namespaceKey) outbox.Owner {
 	nonce := string(owner[:ownerNonceSize])
 	copy(owner[ownerNonceSize:], computeMAC([]byte(backend.processKey), "receipt", nonce))
+	if key == nil {
+		key = computeMAC([]byte(backend.processKey), "namespace", "")
+	}
 	copy(owner[ownerProcessEnd:], computeMAC(key, "receipt", nonce))
 	return owner
+}
+
+// ownership is what an outbox.Owner says about a caller.
+type ownership uint8
+
+const (
+	ownedByOther ownership = iota
+	ownedByCaller
+	// ownerUnknown: the caller is the api_token, and an earlier process has drawn the owner.
+	ownerUnknown
+)
+
+func (backend *namespacedBackend) findOwnership(owner outbox.Owner, key namespaceKey) ownership {
+	switch expected := backend.signOwner(owner, key); {
+	case hmac.Equal(owner[ownerProcessEnd:], expected[ownerProcessEnd:]):
+		return ownedByCaller
+	case key == nil && !hmac.Equal(owner[:ownerProcessEnd], expected[:ownerProcessEnd]):
+		return ownerUnknown
+	}
+	return ownedByOther
 }
 
 // GetReceipt implements Backend. The api_token cannot tell its receipts of an earlier process from those of named tokens, and finds all.
 func (backend *namespacedBackend) GetReceipt(ctx context.Context, id message.ID) (outbox.Receipt, bool, error) {
 	receipt, exists, err := backend.Backend.GetReceipt(ctx, id)
-	key := getCaller(ctx).namespace
-	expected := backend.signOwner(receipt.Owner, key)
-	isOwner := hmac.Equal(receipt.Owner[ownerProcessEnd:], expected[ownerProcessEnd:])
-	if key == nil {
-		isOwner = !hmac.Equal(receipt.Owner[:ownerProcessEnd], expected[:ownerProcessEnd])
-	}
-	if !exists || !isOwner {
+	if !exists || backend.findOwnership(receipt.Owner, getCaller(ctx).namespace) == ownedByOther {
 		return outbox.Receipt{}, false, err
 	}
 	return receipt, true, err
@@ -93,10 +112,17 @@ func (backend *namespacedBackend) GetReceipt(ctx context.Context, id message.ID)
 
 // CancelBroadcast implements Backend, for the broadcasts that GetReceipt shows the caller.
 func (backend *namespacedBackend) CancelBroadcast(ctx context.Context, id message.ID) (outbox.Receipt, error) {
-	if _, exists, err := backend.GetReceipt(ctx, id); err != nil || !exists {
-		return outbox.Receipt{}, cmp.Or[error](err, newError(client.CodeNotFound, "this node has no record of broadcast %s", id))
+	if err := backend.requireReceipt(ctx, id); err != nil {
+		return outbox.Receipt{}, err
 	}
 	return backend.Backend.CancelBroadcast(ctx, id)
+}
+
+func (backend *namespacedBackend) requireReceipt(ctx context.Context, id message.ID) error {
+	if _, exists, err := backend.GetReceipt(ctx, id); err != nil || !exists {
+		return cmp.Or[error](err, newError(client.CodeNotFound, "this node has no record of broadcast %s", id))
+	}
+	return nil
 }
 
 // ListChannels implements Backend.

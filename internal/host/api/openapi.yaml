@@ -24,6 +24,7 @@ paths:
         - {name: lookup, in: query, schema: {type: boolean}, description: "Store nothing. Answer as for a repeat, or with outcome_unknown if the node lacks the Idempotency-Key."}
         - {name: timeout, in: query, schema: {type: string}, description: "How long to wait for acceptance, from 0s to 1h. By default until the outcome is final."}
         - {name: accept_exposure, in: query, schema: {type: boolean}, description: "The sender consents to being identified. Without it, a node with needs_consent refuses all but a public broadcast with consent_required."}
+        - {name: queue, in: query, schema: {type: boolean}, description: "A desk that is cut off stores the tip instead of answering busy, unless it continues an anonymous channel."}
         - {name: kind, in: query, schema: {type: string, enum: [tip, question, answer, correction, retraction]}, description: "By default tip, the only kind with a channel. An answer, correction or retraction needs the secret of its tip."}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/Digest"}, description: "The ID of a question's tip, or of an answer's question."}
         - {name: signed, in: query, schema: {type: boolean}, description: "Show the recipient of a question this desk's name, as the operator has certified it."}
@@ -49,6 +50,14 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         "429": {$ref: "#/components/responses/Busy"}
         default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listOutbox
+      summary: List the pending and failed tips of the caller's token
+      responses:
+        "200":
+          description: The tips in the order of their submission.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outbox"}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: cancelTip
       summary: Cancel the unsent tip that has a secret, its unsent amendments and the later tips of its channel, whichever token has submitted them
@@ -68,6 +77,18 @@ paths:
       responses:
         "200":
           description: The current receipt.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: releaseBroadcast
+      summary: Send a deferred tip now, and end its channel. Other desks can then guess its sender from this desk's outage
+      parameters:
+        - $ref: "#/components/parameters/MessageID"
+        - {name: release, in: query, required: true, schema: {type: boolean}, description: It must be true.}
+        - {name: accept_exposure, in: query, schema: {type: boolean}, description: "Without it, the answer is consent_required, whose message states the risk."}
+      responses:
+        "200":
+          description: The tip is no longer deferred.
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -602,13 +623,39 @@ components:
           enum: [invalid_request, unauthorized, forbidden, missing_scope, revoked, not_found, method_not_allowed, channel_exhausted,
                  channel_exists, channel_changed, submission_expired, outcome_unknown, unknown_cursor, payload_too_large,
                  busy, broadcast_failed, storage_failed, unavailable, budget_exhausted, secret_in_use, tip_retracted, tip_unknown, consent_required,
-                 not_cancellable, broadcast_cancelled]
+                 not_cancellable, not_deferred, broadcast_cancelled]
           description: >-
             By status. 400: invalid_request, also for an idempotency key of another broadcast. 401: unauthorized.
             403: forbidden, if Host is not loopback or another web page asks; missing_scope; revoked, if the operator has shut
             the desk out. 404: not_found. 405: method_not_allowed. 410: outcome_unknown, unknown_cursor. 413: payload_too_large.
             429: busy. 500: broadcast_failed, storage_failed. 503: unavailable. 409: all others.
         message: {type: string}
+    Outbox:
+      type: object
+      additionalProperties: false
+      required: [broadcasts]
+      properties:
+        omitted_count: {type: integer, minimum: 1, description: The number of tips after the first 256.}
+        is_since_start: {type: boolean, description: "Present for the api_token while a named token may send. The list then lacks the tips from before the node's start."}
+        broadcasts:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, state, tag, sequence, remaining]
+            properties:
+              id: {$ref: "#/components/schemas/Digest"}
+              state: {type: string, enum: [pending, failed], description: A failed tip has only the required fields.}
+              tag: {$ref: "#/components/schemas/Digest"}
+              sequence: {type: integer, minimum: 1}
+              remaining: {$ref: "#/components/schemas/Remaining"}
+              has_spread: {type: boolean}
+              reason: {type: string, enum: [offline, predecessor, deferred, retry_limit, overload, directories, sending, confirmation], description: What the tip waits for.}
+              max_wait_s: {type: integer, minimum: 1, description: An upper bound on the wait for the reasons deferred and retry_limit.}
+              can_cancel: {type: boolean, description: "Present if the tip has not left the desk, as far as the node knows."}
+              is_encrypted: {type: boolean, description: "Present for a question or an answer, which has neither kind nor payload."}
+              kind: {type: string, enum: [tip, correction, retraction]}
+              payload: {type: string, format: byte}
     Receipt:
       type: object
       additionalProperties: false

@@ -50,6 +50,8 @@ type commandLine struct {
 	Answer   answerCommand   `cmd:"" help:"Answer a question about your tip privately."`
 	Correct  correctCommand  `cmd:"" help:"Broadcast a correction of your tip."`
 	Retract  retractCommand  `cmd:"" help:"Retract your tip."`
+	Outbox   outboxCommand   `cmd:"" help:"List your pending tips, and what each waits for."`
+	Release  releaseCommand  `cmd:"" help:"Send a deferred tip now, although that could reveal this desk."`
 	Cancel   cancelCommand   `cmd:"" help:"Erase a broadcast that has not left this node."`
 	Channel  channelCommand  `cmd:"" help:"List or close this node's channels."`
 	Tail     tailCommand     `cmd:"" help:"Print deliveries."`
@@ -157,16 +159,19 @@ func decodeRawString(decodeContext *kong.DecodeContext, target reflect.Value) er
 // forcedExitDelay keeps a doubled Ctrl-C from skipping a command's clean-up.
 const forcedExitDelay = 5 * time.Second
 
+func listTerminationSignals() []os.Signal {
+	if signal.Ignored(syscall.SIGHUP) { // under nohup, the process is meant to outlive its terminal
+		return []os.Signal{syscall.SIGTERM}
+	}
+	return []os.Signal{syscall.SIGTERM, syscall.SIGHUP}
+}
+
 // newSignalContext returns a context that ends on SIGINT, SIGTERM or SIGHUP. From forcedExitDelay
 // after that, SIGINT terminates the process. Nothing else may skip the command's clean-up: neither
 // a closed output pipe nor a repeated signal, such as the second SIGHUP of a closing terminal.
 func newSignalContext() (context.Context, context.CancelFunc) {
 	signal.Ignore(syscall.SIGPIPE)
-	stopSignals := []os.Signal{syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // under nohup, the process is meant to outlive its terminal
-		stopSignals = append(stopSignals, syscall.SIGHUP)
-	}
-	parent, stop := signal.NotifyContext(context.Background(), stopSignals...)
+	parent, stop := signal.NotifyContext(context.Background(), listTerminationSignals()...)
 	ctx, restoreInterrupt := signal.NotifyContext(parent, os.Interrupt)
 	context.AfterFunc(ctx, func() { time.AfterFunc(forcedExitDelay, restoreInterrupt) })
 	return ctx, stop

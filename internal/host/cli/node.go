@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"context"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
+	"time"
 
 	"treecast/internal/host/daemon"
 	"treecast/internal/host/desk"
@@ -19,10 +23,33 @@ func (command *nodeCommand) Run() error {
 		return err
 	}
 	tuning.TuneRuntime()
-	ctx, stop := newSignalContext()
-	defer stop()
 	output := newLogQueue(os.Stderr)
 	defer output.flushLines()
 	logger := slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: settings.LogLevel}))
-	return desk.Run(ctx, command.Config, daemon.Options{Logger: logger})
+	drain := &daemon.Drain{}
+	ctx, stop := newDrainingContext(drain, logger)
+	defer stop()
+	return desk.Run(ctx, command.Config, daemon.Options{Logger: logger, Drain: drain})
+}
+
+// newDrainingContext is newSignalContext, except that drain precedes its end. A further SIGINT or SIGTERM ends that wait.
+func newDrainingContext(drain *daemon.Drain, logger *slog.Logger) (context.Context, context.CancelFunc) {
+	signals := make(chan os.Signal, 2)
+	signal.Ignore(syscall.SIGPIPE)
+	signal.Notify(signals, append(listTerminationSignals(), os.Interrupt)...)
+	ctx, cancel := context.WithCancel(context.Background())
+	context.AfterFunc(ctx, func() { time.AfterFunc(forcedExitDelay, func() { signal.Reset(os.Interrupt) }) })
+	go func() {
+		<-signals
+		go func() {
+			drain.Wait(ctx, logger)
+			cancel()
+		}()
+		for received := range signals {
+			if received != syscall.SIGHUP { // A closing terminal sends two.
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }

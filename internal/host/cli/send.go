@@ -29,6 +29,7 @@ type BroadcastFlags struct {
 	IdempotencyKey *singleValue  `placeholder:"KEY" help:"Makes a repeat of this command the same broadcast. Default: a random key."`
 	Timeout        time.Duration `default:"2m" help:"How long to wait for acceptance."`
 	AcceptExposure bool          `help:"Send although this desk could be identified as the sender, because the network is too small or the desk is new or usually off."`
+	Queue          bool          `help:"If this desk is cut off, store the tip and send it later, instead of exiting with 75."`
 	Strict         bool          `help:"Refuse the broadcast instead of warning of invisible characters, text that is not UTF-8, a file's name or a desk that cannot hide a sender."`
 	JSON           bool          `help:"Print the receipt as JSON."`
 }
@@ -106,7 +107,7 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	waitCtx, cancelWait := context.WithTimeout(ctx, command.Timeout)
 	defer cancelWait()
 
-	submission.AcceptsExposure = command.AcceptExposure
+	submission.AcceptsExposure, submission.IsQueueable = command.AcceptExposure, command.Queue
 	if submission.Secret = file.secret; command.IdempotencyKey != nil {
 		submission.IdempotencyKey = string(*command.IdempotencyKey)
 	}
@@ -158,7 +159,7 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 		if receipt.HasSpread {
 			return fmt.Errorf("%w; it has spread and only awaits the directories, so do not send it again", errStillPending)
 		}
-		printDeferral(ctx, nodeClient)
+		printWait(ctx, nodeClient, receipt.ID)
 		return fmt.Errorf("%w; the node keeps sending it", errStillPending)
 	default:
 		return fmt.Errorf("%w: the node could not confirm it; some nodes may have delivered it", client.ErrOutcomeUnknown)
@@ -177,13 +178,15 @@ func addAdvice(err error) error {
 	return err
 }
 
-// printDeferral explains a wait that is deliberate, so that the user does not send the tip again.
-func printDeferral(ctx context.Context, nodeClient *client.Client) {
+// printWait explains the wait of the pending tip with id, so that the user does not send the tip again.
+func printWait(ctx context.Context, nodeClient *client.Client, id string) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	status, _ := nodeClient.GetStatus(ctx) // After an error it has no warnings.
-	if warning, exists := status.FindWarning("broadcast_deferred"); exists {
-		printRisk(warning.Message)
+	list, _ := nodeClient.ListOutbox(ctx) // After an error it is empty.
+	for _, entry := range list.Broadcasts {
+		if entry.ID == id && entry.Reason != client.ReasonSending {
+			printRisk(describeWait(entry) + "; do not send it again")
+		}
 	}
 }
 

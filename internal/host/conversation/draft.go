@@ -55,6 +55,8 @@ type Draft struct {
 	latest rank
 	// loggedCount is the spent budget that the index had before the core was called.
 	loggedCount int
+	// charge is zero unless the draft has encoded an answer or an amendment.
+	charge charge
 	// revision is 0 unless the draft has encoded an amendment.
 	revision uint32
 }
@@ -216,6 +218,7 @@ func (draft *Draft) encodePayload(channel outbox.Channel) (payload []byte, err e
 		return nil, err
 	}
 	log.index.lastEncoded = log.index.reserveFrame(&f, messageKey, sequence)
+	log.index.lastEncoded.charge = draft.charge
 	return f.encodePayload(author, channel), nil
 }
 

@@ -79,6 +79,7 @@ type index struct {
 	reservations map[reservationKey]*reservation
 	// cancelledTips answers the repeat of a cancellation, even after the outbox has erased the receipt.
 	cancelledTips       recent.Map[authorKey, outbox.Receipt]
+	refunds             recent.Map[authorKey, charge]
 	cancelledSuccessors recent.Map[authorKey, []client.Successor]
 	// lastEncoded is the reservation that awaits HandleSubmission.
 	lastEncoded *reservation
@@ -92,6 +93,7 @@ func newIndex(table *store.FrameTable) index {
 		table: table, frames: positionSet{}, sealed: positionSet{}, unreadable: positionSet{}, reservations: map[reservationKey]*reservation{},
 		recentMarkers: recent.Map[marker, struct{}]{Capacity: recentFrameCount}, recentRanks: recent.Map[authorKey, rank]{Capacity: recentFrameCount},
 		cancelledTips:       recent.Map[authorKey, outbox.Receipt]{Capacity: recentFrameCount},
+		refunds:             recent.Map[authorKey, charge]{Capacity: maxRefundCount},
 		cancelledSuccessors: recent.Map[authorKey, []client.Successor]{Capacity: maxCancellationCount},
 	}
 }

@@ -24,6 +24,8 @@ type reservation struct {
 	state outbox.State
 	// account is set for a tip.
 	account inboxlog.MaskedAccount
+	// charge is set for an answer or an amendment that this process has encoded.
+	charge charge
 	// position is the end of the log at the last change of state.
 	position inbox.Position
 }
@@ -105,6 +107,9 @@ func (log *Log) HandleReceipt(receipt outbox.Receipt) {
 		}
 		if key.kind == frameTip && receipt.State == outbox.StateCancelled {
 			log.index.cancelledTips.Set(key.author, receipt)
+		}
+		if reserved.charge != (charge{}) && receipt.State == outbox.StateCancelled {
+			log.index.refundCharge(reserved.charge)
 		}
 		reserved.state, reserved.position = receipt.State, log.index.end
 		return receipt.State == outbox.StateRefused || receipt.State == outbox.StateCancelled

@@ -20,11 +20,13 @@ func (draft *Draft) checkAuthor() error {
 func (draft *Draft) chargeBudget(bits float64) (fields linkedFields, err error) {
 	index := &draft.log.index
 	recent := index.getRecentRank(draft.Secret.deriveAuthor())
-	linkedCount := max(draft.LinkedCount, draft.countLinked(index.newRecentMarkerTest()))
+	linkedCount := max(index.discountClaim(draft.Secret.deriveAuthor(), draft.LinkedCount), draft.countLinked(index.newRecentMarkerTest()))
 	if err := draft.checkBudget(linkedCount, max(draft.latest.kind, recent.kind) == frameRetraction); err != nil {
 		return fields, err
 	}
 	draft.LinkedCount = linkedCount + max(min(int(math.Round(bits/draft.slowBits)), draft.limit-linkedCount), 1)
+	draft.charge = charge{draft.Secret.deriveAuthor(), linkedCount, draft.LinkedCount}
+	index.consumeRefund(draft.charge)
 	fields.Marker = draft.budget.deriveMarker(draft.LinkedCount, draft.limit)
 	if draft.Kind != client.KindAnswer {
 		// The revision is public, so it depends neither on the answers nor on whether the desk has the tip.

@@ -48,6 +48,8 @@ type backend struct {
 	recordReport func(outbox.Receipt)
 	// editWarnings is Options.EditWarnings.
 	editWarnings func([]node.Warning) []node.Warning
+	// drain is Options.Drain.
+	drain *Drain
 	// earlierRuns is api.Status.EarlierRuns.
 	earlierRuns []outbox.Run
 	// rewriteOutbox is outboxWriter.requestRewrite.
@@ -177,6 +179,9 @@ func (backend *backend) GetStatus(context.Context) (status api.Status, err error
 		status.Warnings = append(status.Warnings, node.Warning{
 			Code: string(client.CodeStorageFailed), Message: "this node can neither store nor erase broadcasts: " + outboxErr.Error(),
 		})
+	}
+	if backend.drain.checkActive() != nil {
+		status.IsReady, status.Warnings = false, append(status.Warnings, warningStopping)
 	}
 	if backend.editWarnings != nil {
 		status.Warnings = backend.editWarnings(status.Warnings)

@@ -58,6 +58,8 @@ type Options struct {
 	RosterFileChanges <-chan struct{}
 	// KeyRefusals, if not nil, carries the arguments of node.Core.HandleKeyRefusal.
 	KeyRefusals <-chan uint64
+	// Drain, if not nil, lets the caller prepare a planned stop.
+	Drain *Drain
 	// WrapCore, if not nil, returns the Core to drive in place of core. It is nil
 	// in the product; the lab uses it to observe or change a node from outside.
 	WrapCore func(core node.Core, nodeConfig node.Config) node.Core
@@ -80,7 +82,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	daemon := &daemon{logger: options.Logger, apiToken: config.APIToken, editWarnings: options.EditWarnings}
+	daemon := &daemon{logger: options.Logger, apiToken: config.APIToken, editWarnings: options.EditWarnings, drain: options.Drain}
 	mainKeyFile := cmp.Or(options.MainKeyFile, config.KeyFile)
 	daemon.sessionDirectory = mainKeyFile + api.SessionDirectorySuffix
 	if daemon.logger == nil {
@@ -180,6 +182,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		"is_relay", member.roster.Member(member.self).IsRelay, "api_url", config.APIURL())
 	defer daemon.logger.Info("node stopped")
 	daemon.observeStatus, daemon.keyRefusals = options.ObserveStatus, options.KeyRefusals
+	defer options.Drain.register(daemon)()
 	return daemon.serve(ctx)
 }
 
@@ -198,6 +201,7 @@ type daemon struct {
 	diagnoser        *diagnosis.Diagnoser
 	apiListener      net.Listener
 	apiToken         string
+	drain            *Drain
 	sessionDirectory string
 	conversationLog  *conversation.Log
 	keeper           *watchkeeper.Keeper
@@ -222,6 +226,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 		getReadError:    daemon.conversationLog.ReadErr,
 		listCauses:      daemon.diagnoser.ListWarnings,
 		editWarnings:    daemon.editWarnings,
+		drain:           daemon.drain,
 		earlierRuns:     daemon.earlierRuns,
 		readCoreStatus:  daemon.readCoreStatus,
 		checkExposure:   daemon.checkExposure,

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -60,6 +61,7 @@ func (backend *backend) stageSubmission(
 		if !submission.IsLookup && !submission.IsPublic && !submission.AcceptsExposure {
 			submission.Refusal = backend.checkExposure(now)
 		}
+		submission.Refusal = cmp.Or(backend.drain.checkActive(), submission.Refusal)
 		receipt, err = driver.core.Submit(now, submission)
 		if submission.EncodePayload != nil {
 			backend.conversationLog.HandleSubmission(receipt, err)

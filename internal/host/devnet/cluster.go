@@ -193,6 +193,7 @@ func (cluster *Cluster) StopAll() {
 		if err := cluster.SignalNode(index, syscall.SIGTERM); err != nil && !errors.Is(err, os.ErrProcessDone) {
 			cluster.KillNode(index)
 		}
+		_ = cluster.SignalNode(index, os.Interrupt) // A second signal skips the delay of a planned stop.
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()

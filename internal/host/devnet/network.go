@@ -47,6 +47,8 @@ const loopbackMbitsPerSecond = 10_000
 // Spec describes a network to generate.
 type Spec struct {
 	NodeCount int
+	// IdleMemberCount further members neither relay nor run. They give a few processes the rules of a large network, which Open cannot resume.
+	IdleMemberCount int
 	// BasePort is the first of 2*NodeCount ports: node i has BasePort+2i for peers
 	// and BasePort+2i+1 for its API. If it is 0, Generate finds free ports.
 	BasePort int
@@ -120,13 +122,13 @@ func checkNodeCount(nodeCount int) error {
 // createNetwork releases ports if it fails.
 func createNetwork(directory string, spec Spec, endpoints []endpoint, ports *reservation, drawSeed func() [keys.Size]byte) (network *Network, err error) {
 	if err = writeNetwork(directory, spec, endpoints, drawSeed); err == nil {
-		network, err = loadNetwork(directory, func(index int) bool { return endpoints[index].api.IsValid() })
+		network, err = loadNetwork(directory, func(index int) bool { return index < spec.NodeCount && endpoints[index].api.IsValid() })
 	}
 	if err != nil {
 		ports.release()
 		return nil, err
 	}
-	network.ports = ports
+	network.Nodes, network.ports = network.Nodes[:spec.NodeCount], ports
 	return network, nil
 }
 
@@ -207,7 +209,7 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 	if header.TokenKey, err = rsatoken.DeriveKey(tokenSeed, members, spec.Directories); err != nil {
 		return err
 	}
-	if signed, err = roster.Sign(operator, header, members); err != nil {
+	if signed, err = roster.Sign(operator, header, append(members, drawIdleMembers(spec, drawSeed)...)); err != nil {
 		return err
 	}
 	for index, seed := range memberSeeds {
@@ -228,6 +230,15 @@ func writeNetwork(directory string, spec Spec, endpoints []endpoint, drawSeed fu
 		return err
 	}
 	return replaceFile(filepath.Join(directory, rosterFileName), signed.Bytes())
+}
+
+func drawIdleMembers(spec Spec, drawSeed func() [keys.Size]byte) []roster.Member {
+	seeds, members := make([][keys.Size]byte, spec.IdleMemberCount), make([]roster.Member, spec.IdleMemberCount)
+	for index := range members {
+		seeds[index], members[index].Domain = drawSeed(), roster.Domain(spec.NodeCount+index)
+	}
+	derivePublicKeys(seeds, members)
+	return members
 }
 
 // buildConfigs includes the nodes of other hosts, so that all hosts derive the same roster.

@@ -1,11 +1,11 @@
 // Sends tips and reports their outcome. Drafts and outcomes exist only in this
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
-import { createCancelButton } from './cancellation.js';
 import { getChannelChoice, refreshChannels, requireChannelChoice, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
 import { showNewSecret } from './conversation.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
 import { describeError } from './errors.js';
+import { trackProgress } from './outbox.js';
 import { isAimedClick } from './pointer.js';
 import { CONNECT_TIMEOUT_MS, OUTCOME_LIFETIME_MS, Submission } from './submission.js';
 import { MAX_FRAMED_SIZE, createTextNodes, describeInvisibleCharacters, describeSize, encodeText, findDisclosure, revealText } from './text.js';
@@ -58,7 +58,7 @@ function addOutcome(text = '', destination = {}) {
     element.dataset.state = state;
     element.replaceChildren(createElement('strong', {}, `${labelByState[state]}. `), explanation,
       createElement('p', { className: 'hint' }, ...createTextNodes(revealText(text.slice(0, 80)))));
-    if (receipt?.state === 'pending' && !receipt.has_spread) element.append(createCancelButton(receipt.id));
+    if (receipt?.state === 'pending') element.append(trackProgress(receipt));
     const isOnlyCopy = (state === 'busy' || state === 'refused') && !getDraft().value.includes(text);
     if (text && (state === 'failed' || state === 'unknown' || isOnlyCopy)) {
       element.append(createElement('button', { type: 'button', onclick: restoreText }, 'Edit again'));

@@ -1,9 +1,9 @@
 // Questions, answers, corrections and retractions. A secret exists only in this page's memory, until its user dismisses it.
 
 import { fetchJSON } from './api.js';
-import { createCancelButton } from './cancellation.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showPane, showText } from './dom.js';
 import { describeError, describeInputError } from './errors.js';
+import { trackProgress } from './outbox.js';
 import { isAimedClick } from './pointer.js';
 import { QUESTION_LABEL, formatChecksum, mergeCounts, parseSecret } from './secret.js';
 import { OUTCOME_LIFETIME_MS, Submission, cancelUnsentTip } from './submission.js';
@@ -95,7 +95,7 @@ function trackSubmission(dialog, kind, text) {
   const setState = (latest, explanation, receipt) => {
     [state, line.textContent] = [latest, explanation];
     // A tip can be cancelled only after its amendments.
-    if (receipt?.state === 'pending' && !receipt.has_spread) line.append(createCancelButton(receipt.id));
+    if (receipt?.state === 'pending') line.append(trackProgress(receipt));
     if (state !== 'saving' && state !== 'pending') submissionsByDialog.get(dialog).delete(detach);
     if (!isDetached && !line.isConnected && state !== 'accepted' && state !== 'pending') moveToSidebar(); // A later outcome has replaced it.
     if (isDetached) renderItem();

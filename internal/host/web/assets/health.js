@@ -6,11 +6,12 @@ import { createElement, formatCount, getElement, showText } from './dom.js';
 // not listed shows the node's own message.
 const textByWarningCode = {
   stopped: 'Treecast is not running on this computer, or does not answer. This page reconnects by itself.',
+  stopping: 'Treecast is stopping. It takes no new tips, and still sends the pending ones.',
   revoked: 'The operator has removed this desk from the network. You cannot send, and no new tips arrive. Pending tips are sent only if this desk joins again before they expire. Ask for a new invitation.',
-  clock_unsynchronized: 'Treecast is looking for the other members. You cannot send yet.',
-  no_majority: 'This computer cannot reach most of the network, so you cannot send. Check its internet connection.',
-  roster_stale: 'Treecast is fetching the new list of members. You cannot send until it has.',
-  catching_up: 'Treecast is fetching the tips that it missed. You cannot send until it has.',
+  clock_unsynchronized: 'Treecast is looking for the other members. Your tips wait until it has found them.',
+  no_majority: 'This computer cannot reach most of the network, so your tips wait. Check its internet connection.',
+  roster_stale: 'Treecast is fetching the new list of members. Your tips wait until it has.',
+  catching_up: 'Treecast is fetching the tips that it missed. Your tips wait until it has.',
   checking_channels: 'Treecast is checking that your channels are up to date. You can continue them in a moment.',
   broadcast_withheld: 'A tip was not sent any further, because that would have revealed its sender. If it is not in the list, send it again later.',
   majority_unproven: 'This computer reaches too little of the network. Your tips stay pending until it reaches more.',

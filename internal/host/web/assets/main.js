@@ -9,6 +9,7 @@ import { applyCatchUp, applyMuteChange, leaveView, moveFocus, startFeed } from '
 import { watchGaps } from './gaps.js';
 import { renderHealth } from './health.js';
 import { startMutes } from './mute.js';
+import { refreshOutbox, startOutbox } from './outbox.js';
 import { startWatches } from './watches.js';
 
 const STATUS_INTERVAL_MS = 2000;
@@ -63,6 +64,7 @@ function startInbox() {
   startWatches();
   watchGaps();
   startComposer();
+  startOutbox();
   startConversations();
   refreshAmendments();
   document.onkeydown = handleKey;
@@ -81,7 +83,7 @@ async function runPage() {
     renderHealth(status);
     renderBackfill(status);
     applyCatchUp(status);
-    if (!document.hidden) await refreshChannels();
+    if (!document.hidden) await Promise.all([refreshChannels(), refreshOutbox()]);
   }
 }
 

@@ -47,7 +47,7 @@ export async function cancelUnsentTip(secret) {
 export class Submission {
   constructor(text, { name, isNew, channel }, { query, secret } = {}) {
     this.body = encodeText(text);
-    this.query = { channel: name, new_channel: isNew, expected_tag: channel?.tag, timeout: '0s', ...query };
+    this.query = { channel: name, new_channel: isNew, expected_tag: channel?.tag, timeout: '0s', queue: true, ...query };
     this.headers = { 'Idempotency-Key': crypto.randomUUID(), ...(secret && { 'Treecast-Secret': secret }) };
   }
 

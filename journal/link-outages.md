@@ -1,0 +1,34 @@
+# Deferring a tip after an outage of its link
+
+**Problem.** A desk among 1,000 members sent a tip as its host began to upload 4 MB through a 2 Mbit/s link that queues 1.5 s. The node lost its majority for about 20 s, and
+[deferred](bugs/short-outage-names-sender.md) the tip by up to 7.2 hours. A download, a roaming laptop or a router's restart does the same.
+
+## What colluders see
+
+Their first hops get the desk's root cells late or never, so they know the outage's start and end to within a round. A full queue shows as much as a cut, so **exempting a late but continuous link is wrong**. Neither is a longer probe
+timeout a fix, because the cells miss their slot all the same.
+
+They do not see that a tip has waited, unless it has a passed hour or they hold an earlier attempt. The first keeps the full deferral. [No deferral helps](bugs/outage-shows-in-attempts.md) with the second.
+So their best rule is to guess, for every tip, a desk that has just recovered.
+
+## The derivation
+
+Let N desks each have outages at a rate r, which keep back the tips of a time T. Those tips leave uniformly within J.
+
+- They are the share rT of all tips, and NrJ desks have recovered within J. The guess is thus right for at most rT / NrJ = **T / NJ of all tips, whatever r is**. Rare outages meet few tips, and frequent ones hide each other.
+- With J = T, that is 1 / N, as for a random guess. The desk is then at most twice as likely as another.
+- P4 also covers the retried tips alone. An outage adds only those of the 6 s before the node notices it, because later ones are refused or wait without an attempt. Beside the skipped share s, the guess stays
+  within 5% of them if J ≥ 19 × 6 s / sN. That is 14 s among 250 desks, 11 s among 1,000 and 5 s among 50,000.
+- Evidence adds up over a channel or a conversation. J = 7 T keeps it within the 0.19 bits that one of their tips may reveal by its desk's uptime. It is not charged.
+
+T is the outage plus those 6 s.
+
+This needs outages that do not depend on the outbox. A stop, a suspension or a stalled disk can follow from sending, and `deferred-tips.toml` crashes every sender. Those keep the time in which 72 desks return, also if the link is down afterward.
+Someone who always disconnects after sending is not protected, but the start of each outage names that desk anyway.
+
+## Wrong guesses
+
+The first rule counted every waiting tip as retried, which gives J = 1.8 T among 1,000 desks. But a tip that is refused and submitted again after the return has only the hold, and counts as a first attempt. A queued one is better hidden than that.
+
+The factor of 7 first applied to single tips that their times [link](series-budget.md) too. In a silent network that is every tip of a desk from its third on, and the fourth waited for over a minute.
+Their budget is not charged either, and the hold already lets a backlog make its desk 15 times as likely.
