@@ -92,7 +92,7 @@ func (attacker *Attacker) listViewShares(policy Policy) (viewShares [][]float64,
 	}
 	linkedShares, unlinkedShares, crossedWeights := make([]float64, viewCount), make([]float64, viewCount), make([]float64, viewCount)
 	for count, allHeldShare := 1, 1.0; count <= tree.MaxCopyCount; count++ {
-		allHeldShare *= heldShare / (heldShare + hiddenShare)
+		allHeldShare *= heldShare / max(heldShare+hiddenShare, minProbability)
 		for index, share := range [2]float64{survival * (1 - allHeldShare), survival * allHeldShare} {
 			rest := attacker.tails[index]
 			linkedShares[count] += share * rest.linkedShare

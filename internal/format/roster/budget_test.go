@@ -149,3 +149,29 @@ func BenchmarkNewChannelBudget(b *testing.B) {
 		parameters.NewChannelBudget(50_000, roster.RelayMix{Public: 1})
 	}
 }
+
+func TestBudgetIsFiniteForEveryMixOfRelays(t *testing.T) {
+	parameters := roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
+	for _, public := range []float64{0.02, 0.2, 0.44, 0.6, 0.95} {
+		for _, outboundShare := range []float64{0.02, 0.5, 1} {
+			t.Run(fmt.Sprint(public, outboundShare), func(t *testing.T) {
+				t.Parallel()
+				budget := parameters.NewChannelBudget(roster.MinAnonymousMemberCount, roster.RelayMix{Public: public, Outbound: outboundShare * (1 - public)})
+				for eligibleShare := 0.5; eligibleShare < 1; eligibleShare += 0.1 {
+					cost := budget.GetCost(eligibleShare, 0.001)
+					if sum := budget.Bits + budget.SplitCostFactor + cost.FirstBits + cost.RetryBits + cost.ArrivalBits + cost.MeanBits; !(sum > 0 && sum < math.MaxFloat32) || !(budget.SplitSkipShare < 1) {
+						t.Errorf("with %.1f of the relays eligible, the cost is %+v in the budget %+v; expected finite numbers", eligibleShare, cost, budget)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestHalfOfTheHonestDesksMayBeOutboundRelays(t *testing.T) {
+	for memberCount, minLength := range map[int]uint32{1000: 10, 50_000: 30} {
+		if budget := roster.NewDefaultParameters(memberCount).NewChannelBudget(memberCount, roster.RelayMix{Public: 0.6, Outbound: 0.4}); budget.MaxLength < minLength {
+			t.Errorf("a conversation among %d members has %d tips; expected at least %d", memberCount, budget.MaxLength, minLength)
+		}
+	}
+}
