@@ -32,3 +32,11 @@ func TestExpectedTagRefusesAClosedOrReopenedChannel(t *testing.T) {
 		f.submit("a")
 	}
 }
+
+func TestRepeatFindsABroadcastWithAnEncodedPayload(t *testing.T) {
+	f := newFixture(t)
+	submission := outbox.Submission{Payload: []byte("tip"), IdempotencyKey: "key", EncodePayload: func(outbox.Channel) ([]byte, error) { return []byte("frame"), nil }}
+	if stored, repeated := f.stage(submission), f.stage(submission); repeated != stored {
+		t.Errorf("the repeat returned %+v; expected %+v", repeated, stored)
+	}
+}

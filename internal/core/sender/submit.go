@@ -68,12 +68,13 @@ func (sender *Sender) Submit(now clock.Network, submission outbox.Submission) (o
 	if err != nil {
 		return outbox.Receipt{}, err
 	}
+	encoded := submission // The receipt is sealed with the payload that a repeat has.
 	if submission.EncodePayload != nil {
-		if submission.Payload, err = submission.EncodePayload(channel); err != nil {
+		if encoded.Payload, err = submission.EncodePayload(channel); err != nil {
 			return outbox.Receipt{}, err
 		}
 	}
-	record, err := sender.buildRecord(now, channel, submission)
+	record, err := sender.buildRecord(now, channel, encoded)
 	if err != nil {
 		return outbox.Receipt{}, err
 	}
