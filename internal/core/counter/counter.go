@@ -26,6 +26,8 @@ const (
 	MessageDuplicate
 	MessagePushed
 	PushUnneeded
+	PushMissed
+	ParentChanged
 	MessageRejected
 	OfferRefused
 	ReleaseRefused
@@ -71,6 +73,8 @@ var descriptions = [EventCount][2]string{
 	MessageDuplicate:        {"messages_duplicate", "Requested bodies that this node already had when they arrived."},
 	MessagePushed:           {"messages_pushed", "Message bodies sent to neighbors without a request."},
 	PushUnneeded:            {"pushes_unneeded", "Bodies that a neighbor pushed and this node already had or would not take."},
+	PushMissed:              {"pushes_missed", "Rounds in which offers supplied more of a stripe than its parent."},
+	ParentChanged:           {"parents_changed", "Changes of the neighbor that pushes a stripe to this node."},
 	MessageRejected:         {"messages_rejected", "Messages that the pool refused for their hour or token, or because it was full."},
 	OfferRefused:            {"offers_refused", "Offers declined for a missing token, their hour or a recent verdict."},
 	ReleaseRefused:          {"releases_refused", "Messages without a valid token that this leaf dropped in token mode."},

@@ -23,10 +23,13 @@ type announcer struct {
 	settledCount uint64
 	// repeats are the entries that have yet to be offered again. The links share the slice.
 	repeats []*inbox.Entry
-	// dueAt is the earliest time for a frame that has only offers.
-	dueAt        clock.Local
-	lastStatus   wire.Status
-	lastStatusAt clock.Local
+	// held are the entries up to lastSerial that await their pushDeadline. heldSince is their earliest ReleasedAt.
+	held      []*inbox.Entry
+	heldSince clock.Local
+	// dueAt is the earliest time for a frame that has only other offers. lastOfferAt is that of the latest offer.
+	dueAt, lastOfferAt clock.Local
+	lastStatus         wire.Status
+	lastStatusAt       clock.Local
 }
 
 func (gossip *Gossip) handleHello(now clock.Local, neighbor *link, hello *wire.Hello) {
@@ -45,11 +48,11 @@ func (gossip *Gossip) handleStatus(now clock.Local, neighbor *link, status *wire
 	}
 	if count > 0 && len(a.unsettled) == wire.OfferWindow {
 		a.dueAt = now
-		gossip.markActive(now)
+		gossip.scheduleAnnounce(now)
 	}
 	a.unsettled, a.settledCount = slices.Delete(a.unsettled, 0, int(count)), status.SettledCount
 	if !neighbor.hasStatus {
-		neighbor.heads.firstStatusAt = now
+		neighbor.heads.firstStatusAt, neighbor.minLatency = now, min(neighbor.minLatency, now.Sub(neighbor.openedAt))
 	}
 	if !neighbor.hasStatus || status.Epoch != neighbor.status.Epoch || status.Height < neighbor.heads.firstHeight {
 		neighbor.heads.firstHeight, neighbor.heads.comparedHeight = status.Height, status.Height
@@ -59,7 +62,7 @@ func (gossip *Gossip) handleStatus(now clock.Local, neighbor *link, status *wire
 }
 
 func (gossip *Gossip) hasOffersFor(a *announcer) bool {
-	return !gossip.isRosterOutdated && (a.lastSerial < gossip.Inbox.GetLastSerial() || len(a.repeats) > 0) && len(a.unsettled) < wire.OfferWindow
+	return !gossip.isRosterOutdated && (a.lastSerial < gossip.Inbox.GetLastSerial() || len(a.held)+len(a.repeats) > 0) && len(a.unsettled) < wire.OfferWindow
 }
 
 // repeatOffers offers the stalled entries again while checkpoints arrive, because a neighbor may have
@@ -73,29 +76,76 @@ func (gossip *Gossip) repeatOffers(now clock.Local) {
 	for _, neighbor := range gossip.links {
 		if a := &neighbor.announcer; len(stalled) > 0 && a.hasHello && len(a.repeats) == 0 && a.lastSerial >= stalled[len(stalled)-1].Serial {
 			a.repeats = stalled
-			gossip.markActive(now)
+			gossip.scheduleAnnounce(now)
 		}
 	}
 }
 
-// isStatusDue reports whether the neighbor needs a keepalive, or room in its window. It is
+// isStatusDue reports whether the neighbor needs a keepalive, new subscriptions, or room in its window. It is
 // true half a sweep early, because ticks are a sweep apart on an idle node.
 func (neighbor *link) isStatusDue(now clock.Local) bool {
 	a := &neighbor.announcer
-	return now.Sub(a.lastStatusAt) > keepaliveInterval-sweepInterval/2 || neighbor.receiver.countSettled()-a.lastStatus.SettledCount > wire.OfferWindow/4
+	return now.Sub(a.lastStatusAt) > keepaliveInterval-sweepInterval/2 || neighbor.routes.subscriptions != neighbor.routes.sent.Subscriptions ||
+		neighbor.receiver.countSettled()-a.lastStatus.SettledCount > wire.OfferWindow/4
 }
 
+// scheduleNewOffers schedules an announcement for what the inbox has gained since the last call.
+func (gossip *Gossip) scheduleNewOffers(now clock.Local) {
+	if gossip.flushedSerial == gossip.Inbox.GetLastSerial() {
+		return
+	}
+	releasedAt := clock.Never
+	for _, entry := range gossip.Inbox.ListEntries(gossip.flushedSerial) {
+		releasedAt = min(releasedAt, entry.ReleasedAt)
+	}
+	gossip.flushedSerial = gossip.Inbox.GetLastSerial()
+	gossip.scheduleAnnounce(max(min(releasedAt, now).Add(pushDeadline), now+1))
+}
+
+// announceIfDue also schedules the link's next announcement.
 func (gossip *Gossip) announceIfDue(now clock.Local, neighbor *link) {
 	a := &neighbor.announcer
-	if a.hasHello && (now >= a.dueAt && gossip.addOffers(now, neighbor) || neighbor.isStatusDue(now)) {
+	if !a.hasHello {
+		return
+	}
+	if dueAt := gossip.getOfferTime(neighbor); now >= dueAt && gossip.addOffers(now, neighbor) || neighbor.isStatusDue(now) {
 		gossip.announce(now, neighbor)
 	}
+	gossip.scheduleAnnounce(max(gossip.getOfferTime(neighbor), now+1))
+}
+
+// getOfferTime returns when the link's offers justify a frame. The first offers after a deadline do
+// not await the link's turn, because the neighbor has no other way to notice a failed parent.
+func (gossip *Gossip) getOfferTime(neighbor *link) clock.Local {
+	a, dueAt := &neighbor.announcer, clock.Never
+	if !gossip.hasOffersFor(a) {
+		return dueAt
+	}
+	if len(a.repeats) > 0 {
+		dueAt = a.dueAt
+	}
+	addEntry := func(releasedAt clock.Local) {
+		if deadline := releasedAt.Add(pushDeadline); releasedAt != 0 && deadline > a.lastOfferAt {
+			dueAt = min(dueAt, deadline)
+		} else {
+			dueAt = min(dueAt, a.dueAt)
+		}
+	}
+	if len(a.held) > 0 {
+		addEntry(a.heldSince)
+	}
+	entries := gossip.Inbox.ListEntries(a.lastSerial)
+	for _, entry := range entries[:min(len(entries), wire.OfferWindow)] {
+		addEntry(entry.ReleasedAt)
+	}
+	return dueAt
 }
 
 // piggybackAnnouncement adds an announcement to a frame that leaves anyway.
 func (gossip *Gossip) piggybackAnnouncement(now clock.Local, neighbor *link) {
 	a := &neighbor.announcer
-	if neighbor.pending != nil && a.hasHello && now.Sub(a.lastStatusAt) >= announceTickInterval && (gossip.addOffers(now, neighbor) || neighbor.isStatusDue(now)) {
+	if neighbor.pending != nil && a.hasHello && now.Sub(a.lastStatusAt) >= announceTickInterval && (gossip.addOffers(now, neighbor) || neighbor.isStatusDue(now) ||
+		max(neighbor.status.Height, a.lastStatus.Height) < gossip.Inbox.Chain.Head().Height) {
 		gossip.announce(now, neighbor)
 	}
 }
@@ -106,7 +156,7 @@ func (gossip *Gossip) announce(now clock.Local, neighbor *link) {
 	gossip.addOffers(now, neighbor)
 	a.lastStatusAt, a.lastStatus = now, wire.Status{
 		SettledCount: neighbor.receiver.countSettled(),
-		PushLimit:    gossip.getPushLimit(neighbor),
+		PushLimit:    gossip.renewPushLimit(now, neighbor),
 		Epoch:        gossip.Inbox.Chain.Epoch().ID(),
 		Height:       gossip.Inbox.Chain.Head().Height,
 		UplinkLoad:   uint8(gossip.loads.own * math.MaxUint8),
@@ -117,25 +167,40 @@ func (gossip *Gossip) announce(now clock.Local, neighbor *link) {
 		a.lastStatus.Held = gossip.Inbox.GetHeldRanges()
 	}
 	gossip.getFrame(neighbor).Status = new(a.lastStatus)
+	gossip.addRoutes(now, neighbor)
 }
 
-// addOffers offers the new entries as far as the window allows, and reports whether there were any. The
-// dialer skips what the acceptor has offered. The acceptor skips nothing, so that the dialer can audit it.
+// addOffers offers the entries that are due as far as the window allows, and reports whether there were any. The
+// dialer skips what the acceptor has offered, unless it was pushed. The acceptor skips nothing, so that the dialer can audit it.
 func (gossip *Gossip) addOffers(now clock.Local, neighbor *link) bool {
 	a := &neighbor.announcer
-	if !gossip.hasOffersFor(a) || len(neighbor.pushes.queued) > 0 || gossip.hasRequestBacklog() { // An offer ahead of its push would cause a duplicate.
+	if !gossip.hasOffersFor(a) || gossip.hasRequestBacklog() {
 		return false
 	}
-	entries, previousCount := gossip.Inbox.ListEntries(a.lastSerial), len(a.unsettled)
+	previousCount, dueUntil, held := len(a.unsettled), now.Add(-pushDeadline), a.held
+	addEntry := func(entry *inbox.Entry) {
+		switch {
+		case entry.ReleasedAt > dueUntil || len(a.unsettled) == wire.OfferWindow:
+			a.held, a.heldSince = append(a.held, entry), min(a.heldSince, entry.ReleasedAt)
+		case entry.IsOffered() && (entry.HolderBits&neighbor.holderBit == 0 || entry.Serial <= a.helloSerial || entry.ReleasedAt != 0):
+			a.unsettled = append(a.unsettled, entry)
+		}
+	}
+	if len(held) == 0 || a.heldSince <= dueUntil {
+		a.held, a.heldSince = held[:0], clock.Never
+		for _, entry := range held {
+			addEntry(entry)
+		}
+		clear(held[len(a.held):])
+	}
+	entries := gossip.Inbox.ListEntries(a.lastSerial)
 	a.lastSerial = gossip.Inbox.GetLastSerial()
 	for _, entry := range entries {
 		if len(a.unsettled) == wire.OfferWindow {
 			a.lastSerial = entry.Serial - 1
 			break
 		}
-		if entry.IsOffered() && (entry.HolderBits&neighbor.holderBit == 0 || entry.Serial <= a.helloSerial) {
-			a.unsettled = append(a.unsettled, entry)
-		}
+		addEntry(entry)
 	}
 	for ; len(a.repeats) > 0 && len(a.unsettled) < wire.OfferWindow; a.repeats = a.repeats[1:] {
 		if a.repeats[0].IsPooled() {
@@ -156,6 +221,8 @@ func (gossip *Gossip) addOffers(now clock.Local, neighbor *link) bool {
 		frame.Offers = append(frame.Offers, wire.Offer{Short: key.Short, Hour: key.Hour, HasToken: entry.Token != 0})
 	}
 	neighbor.server.addLiveAllowance(liveShareFactor / float64(max(gossip.dialer.target, 1)) * float64(len(offered)))
-	a.dueAt = now.Add(announceInterval)
+	if a.lastOfferAt = now; offered[len(offered)-1].ReleasedAt == 0 {
+		a.dueAt = now.Add(announceInterval)
+	}
 	return true
 }

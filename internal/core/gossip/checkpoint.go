@@ -16,6 +16,8 @@ const (
 	// within follower.EffectDelay. The slow neighbor then holds up no other for headDistrustDuration.
 	headTimeoutDivisor   = 3
 	headDistrustDuration = time.Minute
+	// A busy node announces a head on headFanout links at once, and on the others with their next frame.
+	headFanout = 5
 	// maxReplySize ends a reply of checkpoints. One more of the largest size still fits into a frame.
 	maxReplySize = 64 << 10
 	// A node is current while most outbound neighbors are at most maxHeadLag heights ahead, and for currentLifetime afterwards.
@@ -81,9 +83,16 @@ func (gossip *Gossip) announceNewHead(now clock.Local) {
 		return
 	}
 	gossip.heads.announced = head
-	isCommon := gossip.isHeadCommon(now)
-	for _, neighbor := range gossip.links {
-		isDue := neighbor.status.Height < head.Height && (!isCommon || !gossip.hasOffersFor(&neighbor.announcer))
+	isCommon, eagerCount := gossip.isHeadCommon(now), len(gossip.links)
+	isBusy := gossip.isBusy() && !gossip.isDirectory()
+	if isBusy {
+		eagerCount = headFanout
+	}
+	for neighbor := range gossip.listLinksFromRandom() {
+		isDue := eagerCount > 0 && neighbor.status.Height < head.Height && (!isCommon || !isBusy && !gossip.hasOffersFor(&neighbor.announcer))
+		if isDue {
+			eagerCount--
+		}
 		if gossip.sendEpoch(now, neighbor); neighbor.announcer.hasHello && (!gossip.isOnSameEpoch(neighbor) || isDue) {
 			gossip.announce(now, neighbor)
 		}
@@ -163,7 +172,7 @@ func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wi
 		if isUseless || now.Local.Sub(state.requestedAt) > gossip.getRequestTimeout()/headTimeoutDivisor {
 			state.distrustedUntil = now.Local.Add(headDistrustDuration)
 		}
-		state.requestedAt = 0
+		neighbor.minLatency, state.requestedAt = min(neighbor.minLatency, now.Local.Sub(state.requestedAt)), 0
 	}
 	if frame.Status != nil || frame.Heads != nil || frame.Epoch != nil {
 		gossip.sendEpoch(now.Local, neighbor)

@@ -2,8 +2,8 @@ package gossip
 
 import "time"
 
-// keepaliveInterval is the longest time between two Status parts.
-const keepaliveInterval = time.Second
+// keepaliveInterval is the longest time between two Status parts. It exceeds a round, whose offers have one.
+const keepaliveInterval = 1250 * time.Millisecond
 
 // Local choices: links.
 const (

@@ -22,7 +22,7 @@ const directoryWindow = 2
 // isSparedDirectory reports whether peer is a directory, in a network where most neighbors are none.
 func (gossip *Gossip) isSparedDirectory(peer roster.Index) bool {
 	epoch := gossip.Inbox.Chain.Epoch()
-	return epoch != nil && gossip.Roster.RelayCount() >= 2*outboundLinkTarget &&
+	return epoch != nil && gossip.Roster.PublicRelayCount() >= 2*outboundLinkTarget &&
 		slices.ContainsFunc(epoch.GetTerm().Directories, func(appointed chain.Directory) bool { return appointed.Member == peer })
 }
 
@@ -44,7 +44,7 @@ func (gossip *Gossip) SendToDirectory(now clock.Local, peer roster.Index, payloa
 
 func (gossip *Gossip) dialDirectoryPeers(now clock.Local) {
 	for _, peer := range gossip.directoryPeers {
-		if _, isRelay := gossip.Roster.RelayRank(peer); isRelay && !gossip.dialer.hasDialed(peer) && !gossip.hasRegularLink(peer) {
+		if gossip.Roster.IsPublicRelay(peer) && !gossip.dialer.hasDialed(peer) && !gossip.hasRegularLink(peer) {
 			gossip.dialRegular(now, peer)
 		}
 	}
@@ -52,5 +52,5 @@ func (gossip *Gossip) dialDirectoryPeers(now clock.Local) {
 
 // getLinkTarget returns the number of regular links to keep, those to directory peers included.
 func (gossip *Gossip) getLinkTarget() int {
-	return max(gossip.dialer.target, min(gossip.dialer.target+len(gossip.directoryPeers), gossip.Roster.RelayCount()-1))
+	return max(gossip.dialer.target, min(gossip.dialer.target+len(gossip.directoryPeers), gossip.Roster.PublicRelayCount()-1))
 }

@@ -1,7 +1,7 @@
 // Package gossip spreads messages and checkpoints so that each crosses into a node about once.
 //
-// A released message is first pushed to a small share of the members (push.go).
-// Each side of a link offers its new messages by salted short IDs (announce.go). The other side
+// A released message is pushed along the trees of its stripe (stripe.go).
+// Each side of a link then offers its new messages by salted short IDs (announce.go). The other side
 // queues those that it lacks (offer.go), and pulls each from one neighbor (pull.go, balance.go, serve.go).
 // Checkpoints are pulled likewise (checkpoint.go, list.go). They name what the offers have
 // missed, and catch-up is the download of that (history.go).
@@ -76,6 +76,7 @@ type Gossip struct {
 	heads         headState
 	intake        intake
 	loads         loadMeter
+	stripeState
 	// inboundRefilledAt is when each member may open maxInboundBurstCount links again.
 	inboundRefilledAt recent.Map[roster.Index, clock.Local]
 
@@ -83,38 +84,38 @@ type Gossip struct {
 	replyLatency time.Duration
 	// recentBodyCount is about the number of bodies received in the last requestHorizon.
 	recentBodyCount float64
-	// lag, isBacklogged and isSaturated are as of the last sweep.
-	lag                       time.Duration
-	isBacklogged, isSaturated bool
+	// These are as of the last sweep. isBehind is isBacklogged without history.
+	lag                                 time.Duration
+	isBacklogged, isBehind, isSaturated bool
 
 	nextSweepAt    clock.Local
 	nextAnnounceAt clock.Local
 	nextServeAt    clock.Local
+	// areRequestsFirst alternates, so that neither the repair of one round nor the pushes of the next can hold up the other.
+	areRequestsFirst bool
 	// historyDueAt is when history may next precede new messages in a saturated uplink.
 	historyDueAt clock.Local
 	nextRepeatAt clock.Local
-	// Until activeUntil, links may have offers to send. flushedSerial is the inbox's last serial at the last Flush.
-	activeUntil   clock.Local
+	// flushedSerial is the inbox's last serial at the last Flush.
 	flushedSerial uint64
 }
 
 // New returns a Gossip without links.
 func New(config Config, now clock.Local) *Gossip {
-	return &Gossip{
+	gossip := &Gossip{
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer: newDialer(config, now), wants: map[message.ShortID]*want{}, heads: headState{retryAt: clock.Never}, loads: loadMeter{reference: 1},
+		stripeState:       stripeState{syncs: syncSchedule{delay: pushDeadline * 2 / 3}},
 		earlierSerial:     config.Inbox.Log.StoredProgress().RosterSerial,
 		inboundRefilledAt: recent.Map[roster.Index, clock.Local]{Capacity: inboundPeerCapacity},
 	}
+	gossip.resetStripes()
+	return gossip
 }
 
 // NextTick returns when Tick is next due.
 func (gossip *Gossip) NextTick() clock.Local {
-	due := min(gossip.nextSweepAt, gossip.nextServeAt, gossip.heads.retryAt)
-	if gossip.nextAnnounceAt < gossip.activeUntil {
-		return min(due, gossip.nextAnnounceAt)
-	}
-	return due
+	return min(gossip.nextSweepAt, gossip.nextServeAt, gossip.heads.retryAt, gossip.nextAnnounceAt, gossip.nextUpdateAt, gossip.getGatherEnd())
 }
 
 // Tick runs the periodic work that is due.
@@ -123,6 +124,7 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 	gossip.checkRoster(now)
 	if now.Local >= gossip.nextSweepAt {
 		gossip.nextSweepAt = getNextMultiple(now.Local, gossip.startedAt, sweepInterval)
+		gossip.nextAnnounceAt = now.Local
 		gossip.auditLinks(now.Local)
 		gossip.expireRequests(now.Local)
 		gossip.measureLoads(now.Local)
@@ -140,8 +142,12 @@ func (gossip *Gossip) Tick(now clock.Instant, environment Environment) {
 		gossip.pullHead(now.Local)
 	}
 	gossip.forwardBitmaps(now)
+	gossip.pushGathered(now.Local)
+	if now.Local >= gossip.nextUpdateAt {
+		gossip.updateRoutes(now)
+	}
 	if now.Local >= gossip.nextAnnounceAt {
-		gossip.nextAnnounceAt = getNextMultiple(now.Local, gossip.startedAt, announceTickInterval)
+		gossip.nextAnnounceAt = gossip.nextSweepAt
 		gossip.renewIntake(now.Local)
 		for _, neighbor := range gossip.links {
 			gossip.announceIfDue(now.Local, neighbor)
@@ -182,6 +188,7 @@ func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.
 	return errors.Join(
 		gossip.handleRequests(now.Local, neighbor, frame.Requests),
 		gossip.handleStatus(now.Local, neighbor, frame.Status),
+		gossip.handleRoutes(neighbor, frame.Routes),
 		gossip.handleBodies(now, neighbor, frame),
 		gossip.handlePushes(now, neighbor, frame.Pushes),
 		gossip.exchangeHeads(now, neighbor, frame),
@@ -202,20 +209,10 @@ func (gossip *Gossip) ScreenReleases(now clock.Instant, messages []*message.Mess
 	return screened
 }
 
-// Release adds a message that ScreenReleases has passed, or one of this node's public channels, and pushes it if it is new.
-func (gossip *Gossip) Release(now clock.Instant, released *message.Message) {
-	if !gossip.isDiskBehind() && gossip.Inbox.Add(now, released) == inbox.ResultAdded {
-		gossip.pushCopies(now.Local, released, GetLeafCopyCount(gossip.Roster), len(gossip.links), nil)
-	}
-}
-
 // Flush reacts to what the inbox has gained since the last call, from whichever source, serves
 // what the uplink has room for, and hands the frames under construction to the output.
 func (gossip *Gossip) Flush(now clock.Local) {
-	if serial := gossip.Inbox.GetLastSerial(); serial != gossip.flushedSerial {
-		gossip.flushedSerial = serial
-		gossip.markActive(now)
-	}
+	gossip.scheduleNewOffers(now)
 	gossip.announceNewHead(now)
 	gossip.serveWaiting(now)
 	for _, neighbor := range gossip.pendingLinks {
@@ -275,8 +272,16 @@ func (gossip *Gossip) getFrame(neighbor *link) *wire.Frame {
 	return neighbor.pending
 }
 
-// markActive keeps the announcement ticks running for long enough to announce a change on every link.
-func (gossip *Gossip) markActive(now clock.Local) { gossip.activeUntil = now.Add(2 * announceInterval) }
+// scheduleAnnounce makes the links announce what is due at the first announcement tick from at on.
+func (gossip *Gossip) scheduleAnnounce(at clock.Local) {
+	if at < gossip.nextAnnounceAt {
+		gossip.nextAnnounceAt = min(gossip.nextAnnounceAt, gossip.roundUpToAnnounceTick(at))
+	}
+}
+
+func (gossip *Gossip) roundUpToAnnounceTick(at clock.Local) clock.Local {
+	return getNextMultiple(max(at-1, gossip.startedAt), gossip.startedAt, announceTickInterval)
+}
 
 // listLinksFromRandom yields each link once, from a random one on, so that no neighbor always has the first choice.
 func (gossip *Gossip) listLinksFromRandom() iter.Seq[*link] {

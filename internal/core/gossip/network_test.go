@@ -42,6 +42,7 @@ type network struct {
 	links        map[wire.LinkID][2]*peer
 	nextLinkID   wire.LinkID
 	inFlight     []delivery
+	releases     []wire.AddressedPacket
 	channelCount int
 	// The last peer is the directory, which lists its pool unless isChainStopped.
 	signer         *chaintest.Signer
@@ -61,6 +62,8 @@ type peer struct {
 	isDiskStalled bool
 	// tcpSide separates peers that answer each other's probes, but accept no connection.
 	tcpSide int
+	// dropsReleases: the peer sends nothing to entry relays.
+	dropsReleases bool
 	// editFrame, if set, changes the frames that the peer sends.
 	editFrame func(frame *wire.Frame)
 	// bodyCount and checkpointCount count what the peer has received.
@@ -134,6 +137,10 @@ func (n *network) run(duration time.Duration) {
 		for _, limited := range n.peers {
 			limited.queuedBodyCount = max(limited.queuedBodyCount-limited.bodiesPerStep, 0)
 		}
+		for _, sent := range n.releases {
+			n.peers[sent.To].HandleRelease(n.now, sent.Packet.Release)
+		}
+		n.releases = nil
 		var delayed []delivery
 		for _, next := range arrived {
 			if next.to.bodiesPerStep > 0 {
@@ -143,7 +150,7 @@ func (n *network) run(duration time.Duration) {
 				}
 				next.to.queuedBodyCount += len(next.Frame.Bodies)
 			}
-			next.to.bodyCount += len(next.Frame.Bodies)
+			next.to.bodyCount += len(next.Frame.ListBodies())
 			if next.Frame.Heads != nil {
 				next.to.checkpointCount += len(next.Frame.Heads.Checkpoints)
 			}
@@ -197,6 +204,11 @@ func (n *network) applyOutput(running *peer) {
 			n.inFlight = append(n.inFlight, delivery{sent, ends[1-slices.Index(ends[:], running)]})
 		}
 	}
+	for _, sent := range output.Packets {
+		if to := n.peers[sent.To]; sent.Packet.Release != nil && !running.dropsReleases && !running.isCutOff && !to.isCutOff {
+			n.releases = append(n.releases, sent)
+		}
+	}
 	for _, id := range output.Closes {
 		n.closeLink(id)
 	}
@@ -221,7 +233,7 @@ func (n *network) signChain(count int) []*message.Message {
 // release makes leaf the leaf of trees with these messages.
 func (n *network) release(leaf *peer, messages ...*message.Message) {
 	for _, released := range messages {
-		if leaf.Release(n.now, released); !leaf.isDiskStalled {
+		if leaf.Release(n.now, leaf.FindNextRound(n.now.Network), released); !leaf.isDiskStalled {
 			leaf.log.Sync()
 		}
 	}

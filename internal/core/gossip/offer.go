@@ -39,6 +39,9 @@ func (gossip *Gossip) handleOffers(now clock.Local, neighbor *link, offers []wir
 	if r.receivedCount+uint64(len(offers)) > neighbor.announcer.lastStatus.SettledCount+wire.OfferWindow {
 		return errors.New("offers exceed the window")
 	}
+	if len(offers) > 0 {
+		neighbor.routes.offeredAt = now
+	}
 	for _, received := range offers {
 		need := gossip.Inbox.RateOffer(received.Key(), received.HasToken)
 		if need == inbox.NeedListed || need == inbox.NeedUnlisted && (!gossip.declineOffer(now, neighbor, received) || gossip.deferOffer(now, neighbor, received, r.receivedCount)) {
@@ -155,7 +158,7 @@ func (gossip *Gossip) takeIntake(now clock.Local, wanted *want) bool {
 		gossip.intake.count--
 	default:
 		gossip.intake.isExhausted = true
-		gossip.markActive(now)
+		gossip.scheduleAnnounce(now + 1)
 		return false
 	}
 	return true
@@ -165,6 +168,10 @@ func (gossip *Gossip) takeIntake(now clock.Local, wanted *want) bool {
 func (gossip *Gossip) renewIntake(now clock.Local) {
 	bucket, rate := &gossip.intake, intakeFactor*float64(gossip.Roster.Parameters.MaxBroadcastRate)
 	wasExhausted := bucket.isExhausted
+	for index := range gossip.stripes {
+		s, stripeRate := &gossip.stripes[index], rate/float64(len(gossip.stripes))
+		s.allowance = min(s.allowance+stripeRate*now.Sub(bucket.renewedAt).Seconds(), max(stripeRate*intakeBurst.Seconds(), wire.MaxPushCount))
+	}
 	*bucket = intake{count: min(bucket.count+rate*now.Sub(bucket.renewedAt).Seconds(), max(rate*intakeBurst.Seconds(), wire.MaxRequestCount)), renewedAt: now}
 	if wasExhausted {
 		gossip.takeTurns(func(neighbor *link) bool { return gossip.pull(now, neighbor, 1) > 0 })
@@ -177,7 +184,8 @@ func (gossip *Gossip) measureBacklog(now clock.Local) {
 	gossip.isSaturated = gossip.Inbox.HasPoolRoom(false) && gossip.countLinks(func(l *link) bool {
 		return l.isRegular() && l.getOfferAge(now) > backlogLag && len(l.puller.requests) > 0
 	}) >= gossip.dialer.getQuorum()
-	gossip.isBacklogged = gossip.isSaturated || gossip.IsLagging(now) && !gossip.Inbox.Budget.IsLimited() || gossip.Inbox.IsFetchingHistory()
+	gossip.isBehind = gossip.isSaturated || gossip.IsLagging(now) && !gossip.Inbox.Budget.IsLimited()
+	gossip.isBacklogged = gossip.isBehind || gossip.Inbox.IsFetchingHistory()
 }
 
 // IsLagging reports whether a new listed message has been missing for backlogLag. With a download budget, that says nothing about the links.

@@ -208,7 +208,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, frame *wir
 		}
 	}
 	for index, body := range bodies {
-		gossip.receiveBody(now, neighbor, queue.requests[index].want, body)
+		gossip.receiveBody(now, neighbor, queue.requests[index].want, body, frame.IsHistory)
 	}
 	latency := queue.getRequestAge(now.Local)
 	queue.requests, neighbor.minLatency = slices.Delete(queue.requests, 0, len(bodies)), min(neighbor.minLatency, latency)
@@ -228,7 +228,7 @@ func (gossip *Gossip) handleBodies(now clock.Instant, neighbor *link, frame *wir
 }
 
 // receiveBody passes the answer to one request, which may be nil, to the inbox.
-func (gossip *Gossip) receiveBody(now clock.Instant, neighbor *link, wanted *want, body *message.Message) {
+func (gossip *Gossip) receiveBody(now clock.Instant, neighbor *link, wanted *want, body *message.Message, isHistory bool) {
 	defer gossip.releaseWant(wanted)
 	if body == nil {
 		wanted.recordFailure(now.Local, neighbor)
@@ -239,6 +239,10 @@ func (gossip *Gossip) receiveBody(now clock.Instant, neighbor *link, wanted *wan
 	switch gossip.addBody(now, wanted, verified) {
 	case inbox.ResultAdded:
 		neighbor.work.idleFrameCount = 0
+		if !isHistory && len(gossip.stripes) > 0 && gossip.takesPushes() {
+			gossip.recordPull(now.Local, gossip.getStripeIndex(body))
+			gossip.scheduleSync(now.Local, now.Local)
+		}
 	case inbox.ResultDuplicate:
 	case inbox.ResultRefused:
 		wanted.recordFailure(now.Local, neighbor)
@@ -251,19 +255,18 @@ func (gossip *Gossip) receiveBody(now clock.Instant, neighbor *link, wanted *wan
 	gossip.recentBodyCount++
 }
 
-// addBody passes a body without an invalid token to the inbox, and finishes its want unless that refuses it.
+// addBody passes a body without an invalid token to the inbox, and finishes its want, which may be nil, unless that refuses it.
 func (gossip *Gossip) addBody(now clock.Instant, wanted *want, body *message.Message) inbox.Result {
 	lastSerial := gossip.Inbox.GetLastSerial()
 	result := gossip.Inbox.Add(now, body)
-	switch result {
-	case inbox.ResultAdded:
-		for _, entry := range gossip.Inbox.ListEntries(lastSerial) {
-			entry.HolderBits = wanted.holderBits
-		}
-	case inbox.ResultDuplicate:
+	if result == inbox.ResultDuplicate {
 		gossip.Counters.Increment(counter.MessageDuplicate)
-	case inbox.ResultRefused:
+	}
+	if wanted == nil || result == inbox.ResultRefused {
 		return result
+	}
+	for _, entry := range gossip.Inbox.ListEntries(lastSerial) {
+		entry.HolderBits = wanted.holderBits
 	}
 	gossip.finishWant(wanted)
 	return result

@@ -82,13 +82,14 @@ func (gossip *Gossip) checkRoster(now clock.Instant) {
 	}
 	gossip.isRosterOutdated = gossip.Rosters.GetNewest().Serial < gossip.earlierSerial || lacksRevocation
 	if wasOutdated && !gossip.isRosterOutdated {
-		gossip.markActive(now.Local)
+		gossip.scheduleAnnounce(now.Local)
 	}
 }
 
 // SetRoster changes the roster from which neighbors are sampled.
 func (gossip *Gossip) SetRoster(members *roster.Roster) {
 	gossip.Roster, gossip.dialer.target = members, getOutboundTarget(members, gossip.Self)
+	gossip.resetStripes()
 }
 
 // HandleRosterAdded offers a new roster of the History to the neighbors.

@@ -56,7 +56,6 @@ func (s *server) addLiveAllowance(count float64) {
 func (gossip *Gossip) renewAllowances(now clock.Local) {
 	for _, neighbor := range gossip.links {
 		neighbor.server.addLiveAllowance(liveAllowanceRate * sweepInterval.Seconds())
-		neighbor.pushes.renewAllowance()
 		neighbor.work = workMeter{}
 	}
 	gossip.scheduleServe(now)
@@ -100,7 +99,14 @@ func (gossip *Gossip) serveWaiting(now clock.Local) {
 		gossip.serveClass(now, gossip.serveOld)
 		gossip.historyDueAt = now.Add(historyShareDivisor * gossip.Uplink.GetQueueDelay(now))
 	}
-	gossip.serveClass(now, gossip.servePush)
+	gossip.serveReleases(now)
+	if gossip.areRequestsFirst = !gossip.areRequestsFirst; gossip.areRequestsFirst {
+		gossip.serveClass(now, gossip.serveNew)
+	}
+	if len(gossip.releases) > 0 || gossip.servePushes(now) {
+		gossip.scheduleServe(now)
+		return
+	}
 	gossip.serveClass(now, gossip.serveNew)
 	gossip.serveClass(now, gossip.serveOld)
 	if !gossip.Uplink.HasSpare(now) && slices.ContainsFunc(gossip.links, (*link).awaitsUplink) {
@@ -119,7 +125,7 @@ func (gossip *Gossip) serveClass(now clock.Local, serveOne func(clock.Local, *li
 }
 
 func (neighbor *link) awaitsUplink() bool {
-	hasBodies := len(neighbor.server.requests)+len(neighbor.server.history)+len(neighbor.pushes.queued) > 0
+	hasBodies := len(neighbor.server.requests)+len(neighbor.server.history) > 0
 	return !neighbor.isBlocked && (hasBodies || neighbor.lists.unanswered != nil || neighbor.roster.request != nil)
 }
 

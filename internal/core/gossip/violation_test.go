@@ -113,7 +113,7 @@ func TestArbitraryFramesFromOneNeighborLoseNothing(t *testing.T) {
 			{Status: &wire.Status{Epoch: 1, Height: chain.MaxPosition, Held: [...]chain.Range{everything, everything}}}, {Status: &wire.Status{Epoch: 9}},
 			{Heads: &wire.CheckpointReply{Checkpoints: n.signer.Checkpoints[:1]}}, {Lists: &wire.CheckpointReply{}}, {ListRequest: &everything},
 			{Heads: &wire.CheckpointReply{Checkpoints: []*chain.Checkpoint{chain.NewCheckpoint(chain.Header{Epoch: 1, Height: 1 << 30}, nil, nil)}}},
-			{Epoch: n.signer.Epoch.Bytes()}, {Pushes: []wire.Push{{Body: messages[1], ForwardCount: roster.MaxMemberCount}}},
+			{Epoch: n.signer.Epoch.Bytes()}, {Pushes: []wire.Push{{Body: messages[1], Round: math.MaxInt64}}},
 		})
 		var id wire.LinkID
 		for index, frame := range rapid.SliceOfN(frames, 6, 30).Draw(t, "frames") {

@@ -26,8 +26,10 @@ type Entry struct {
 	Fingerprint message.Fingerprint
 	Token       chain.TokenPrefix
 	AddedAt     clock.Local
-	// HolderBits belongs to the gossip.
+	// HolderBits, ReleasedAt and IsPushed belong to the gossip.
 	HolderBits uint64
+	ReleasedAt clock.Local
+	IsPushed   bool
 
 	// body is nil if the log has the same bytes at position.
 	body     *message.Message

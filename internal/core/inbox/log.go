@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"time"
+
 	"treecast/internal/core/follower"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
@@ -121,6 +123,8 @@ type Log interface {
 	SyncedEnd() Position
 	// IsSyncFailing reports whether the latest sync has failed, as on a full disk. A slow one has not.
 	IsSyncFailing() bool
+	// ScheduleSync has the next sync start after delay, instead of at the end of the log's own interval.
+	ScheduleSync(delay time.Duration)
 	// SyncCheckpoints reports whether the checkpoints of span are durable, and otherwise has them synced at once.
 	SyncCheckpoints(span chain.Range) (isSynced bool)
 	// SetRetention sets the only time against which retention measures the age of append times.

@@ -28,9 +28,9 @@ const (
 // DatagramOverhead is the IP and UDP headers, and those of the transport.
 const DatagramOverhead = 80
 
-// EstimateWireSize adds the headers to the size of a packet, and for a cell its parity.
+// EstimateWireSize adds the headers to the size of a packet, and for a cell or a release its parity.
 func EstimateWireSize(packet wire.Packet) int {
-	if packet.Cell != nil {
+	if packet.Cell != nil || packet.Release != nil {
 		return packet.Size() * 4 / 3
 	}
 	return packet.Size() + DatagramOverhead
@@ -88,6 +88,11 @@ func (budget *Budget) Spend(now clock.Local, class Class, size int) {
 // HasSpare reports whether waiting traffic may leave at now.
 func (budget *Budget) HasSpare(now clock.Local) bool {
 	return budget.GetQueueDelay(now) < maxQueueDelay || now >= budget.starvedAt
+}
+
+// HasRoom reports whether size bytes may leave together at now, or would find no shorter queue later.
+func (budget *Budget) HasRoom(now clock.Local, size int) bool {
+	return budget.GetQueueDelay(now)+budget.GetDuration(size) < maxQueueDelay || now >= budget.GetRefillTime()
 }
 
 // AdmitCell reports whether a cell may leave at now. Once cells have kept a long queue for starvationTimeout, they pause until

@@ -72,6 +72,9 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 			PushLimit:    reader.readVarint("push limit", math.MaxInt64),
 		}
 	}
+	if parts&hasRoutes != 0 {
+		frame.Routes = reader.readRoutes()
+	}
 	var hour message.Hour
 	frame.Offers = readList(reader, parts&hasOffers, "offer count", OfferWindow, func() Offer {
 		packed := reader.readVarint("packed hour", math.MaxUint32<<1|1)
@@ -107,8 +110,19 @@ func (reader *frameReader) parseSignedHeader(encoded []byte) *chain.SignedHeader
 	return signed
 }
 
+func (reader *frameReader) readRoutes() *Routes {
+	routes := &Routes{Subscriptions: StripeSet(reader.readVarint("subscriptions", math.MaxUint64))}
+	if count := reader.readVarint("stripe count", roster.MaxStripeCount); count > 0 {
+		routes.Stripes = make([]Route, count)
+	}
+	for index := range routes.Stripes {
+		routes.Stripes[index] = Route{Weight: reader.readByte(), Departure: Delay(reader.readByte())}
+	}
+	return routes
+}
+
 func (reader *frameReader) readPush(network keys.NetworkID) Push {
-	pushed := Push{ForwardCount: int(reader.readVarint("forward count", roster.MaxMemberCount)), Body: reader.readBody(network)}
+	pushed := Push{Round: reader.readVarint("round", math.MaxInt64), Body: reader.readBody(network)}
 	if pushed.Body == nil {
 		reader.fail(errors.New("a push has no body"))
 	}

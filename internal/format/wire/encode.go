@@ -31,6 +31,7 @@ const (
 	hasLoss
 	isHistory
 	hasAddresses
+	hasRoutes
 	allParts = 1<<iota - 1
 )
 
@@ -67,7 +68,7 @@ func (frame *Frame) listParts() (parts uint64) {
 		frame.HeadRequest != nil, frame.Heads != nil, frame.ListRequest != nil, frame.Lists != nil, len(frame.Epoch) > 0,
 		len(frame.DirectoryMessage) > 0, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil,
 		frame.RosterChunk != nil, len(frame.UnknownFields) > 0 || frame.Rival != nil, len(frame.Pushes) > 0, frame.Loss != nil, frame.IsHistory,
-		len(frame.Addresses) > 0,
+		len(frame.Addresses) > 0, frame.Routes != nil,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -92,6 +93,9 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeVarint(status.RosterSerial)
 		writer.writeVarint(status.PushLimit)
 	}
+	if frame.Routes != nil {
+		writer.writeRoutes(frame.Routes)
+	}
 	writer.writeMessageParts(frame)
 	writer.writeChainParts(frame)
 	writer.writeOptionalBytes(frame.Bitmap)
@@ -103,13 +107,22 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 	writer.writeOptionalBytes(extension.Append(nil, fields))
 	writer.writeCount(len(frame.Pushes))
 	for _, pushed := range frame.Pushes {
-		writer.writeVarint(uint64(pushed.ForwardCount))
+		writer.writeVarint(pushed.Round)
 		writer.writeOptionalBytes(pushed.Body.Bytes())
 	}
 	if frame.Loss != nil {
 		writer.writeBytes(codec.Append(nil, frame.Loss))
 	}
 	writer.writeOptionalBytes(frame.Addresses)
+}
+
+func (writer *frameWriter) writeRoutes(routes *Routes) {
+	writer.writeVarint(uint64(routes.Subscriptions))
+	writer.writeVarint(uint64(len(routes.Stripes)))
+	for _, route := range routes.Stripes {
+		writer.writeByte(route.Weight)
+		writer.writeByte(byte(route.Departure))
+	}
 }
 
 func (writer *frameWriter) writeMessageParts(frame *Frame) {

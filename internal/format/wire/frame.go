@@ -18,13 +18,13 @@ const Version = 4
 
 // Limits on one Frame. ParseFrame enforces them.
 const (
-	MaxFrameSize = 608 << 10
+	MaxFrameSize = 832 << 10
 	// OfferWindow bounds Offers, and also how far they may run ahead of the receiver's Status.SettledCount.
 	OfferWindow = 4096
 	// MaxRequestCount bounds Bodies, and the unanswered Requests with each value of IsHistory.
 	MaxRequestCount = 48
 	// MaxPushCount bounds Pushes.
-	MaxPushCount = 16
+	MaxPushCount = 64
 	// MaxCheckpointCount bounds the checkpoints of one CheckpointReply.
 	MaxCheckpointCount = 64
 	// MaxDirectoryMessageSize bounds DirectoryMessage.
@@ -46,6 +46,8 @@ type Frame struct {
 	Hello *Hello
 	// Status is set periodically, for each new checkpoint, and whenever Offers is not empty.
 	Status *Status
+	// Routes is set at most about once per round, if it has changed.
+	Routes *Routes
 	// Offers are numbered consecutively in each direction of a link, from 0.
 	Offers   []Offer
 	Requests []Request
@@ -87,13 +89,6 @@ func (frame *Frame) ListBodies() []*message.Message {
 		bodies = append(bodies, pushed.Body)
 	}
 	return bodies
-}
-
-// Push is a message that few members have yet.
-type Push struct {
-	Body *message.Message
-	// ForwardCount is the number of further pushes that the receiver may cause in the whole network.
-	ForwardCount int
 }
 
 // RosterOffer says that the sender can serve a roster.

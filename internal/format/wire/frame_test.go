@@ -38,7 +38,8 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		IsHistory:   true,
 		Addresses:   []byte("addresses"),
 		Bodies:      []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
-		Pushes:      []wire.Push{{Body: channel.Sign(1, strings.Repeat("y", payloadSize)).WithToken(message.Token{}), ForwardCount: roster.MaxMemberCount}},
+		Pushes:      []wire.Push{{Body: channel.Sign(1, strings.Repeat("y", payloadSize)).WithToken(message.Token{}), Round: math.MaxInt64}},
+		Routes:      &wire.Routes{Subscriptions: math.MaxUint64, Stripes: slices.Repeat([]wire.Route{{Weight: 255, Departure: 1}}, roster.MaxStripeCount)},
 		HeadRequest: new(chain.Height(chain.MaxPosition)), Heads: reply, ListRequest: &span, Lists: reply,
 		Epoch: []byte{1}, DirectoryMessage: []byte{2}, Bitmap: []byte{3}, Loss: new(reply.Checkpoints[0].GetSignedHeader()),
 		UnknownFields: []extension.Field{{Tag: 1}, {Tag: extension.Critical - 1, Value: []byte("value")}},
@@ -52,6 +53,7 @@ func TestFramesRoundTrip(t *testing.T) {
 		frame := &wire.Frame{
 			Hello:            rapid.SampledFrom([]*wire.Hello{nil, {}, full.Hello}).Draw(t, "hello"),
 			Status:           rapid.SampledFrom([]*wire.Status{nil, {}, full.Status}).Draw(t, "status"),
+			Routes:           rapid.SampledFrom([]*wire.Routes{nil, {}, full.Routes}).Draw(t, "routes"),
 			Offers:           drawList(t, "offers", rapid.Make[wire.Offer]()),
 			Requests:         drawList(t, "requests", rapid.SampledFrom([]wire.Request{{}, {OfferNumber: 1 << 60}, full.Requests[0]})),
 			Bodies:           drawList(t, "bodies", rapid.SampledFrom([]*message.Message{nil, full.Bodies[0]})),

@@ -21,6 +21,7 @@ var (
 		{Heartbeat: &wire.Heartbeat{Reports: []wire.DutyReport{{Round: 1 << 40, Layer: 2, Digests: []wire.KeyDigest{1, 1, 65535}}, {Digests: make([]wire.KeyDigest, 4)}}}},
 		{TokenBatch: &wire.TokenBatch{Nonce: 3, Blocks: wire.TokenBlocks{7: {255: 1}}}}, {TokenBatch: &wire.TokenBatch{IsReply: true}},
 		{ProbeReply: &wire.ProbeReply{Epoch: 3, SyncedHeight: 1 << 40, Load: wire.NewLoadReport(1e6, 0.5, true), Flood: (wire.ReportIssued | wire.ReportSaturated).WithTokenWait(1 << 42)}},
+		{Release: &wire.Release{Round: 1 << 40, Message: []byte("message")}},
 		{PathOrder: &wire.PathOrder{Round: 1 << 40, Seed: [16]byte{9}, Path: []roster.Index{4, 1 << 19}}},
 	}
 )
@@ -48,6 +49,8 @@ func TestParsePacketRejectsMalformedInput(t *testing.T) {
 		"short probe":         encodedProbe[:len(encodedProbe)-1],
 		"nonzero padding":     append(bytes.Clone(encodedProbe[:len(encodedProbe)-1]), 1),
 		"cell with no header": wire.AppendPacket(nil, newCell(0)),
+		"empty release":       wire.AppendPacket(nil, wire.Packet{Release: &wire.Release{}}),
+		"oversize release":    wire.AppendPacket(nil, wire.Packet{Release: &wire.Release{Message: make([]byte, wire.CellBodySize)}}),
 		"oversize cell":       wire.AppendPacket(nil, newCell(wire.MaxPacketSize)),
 	} {
 		if packet, err := wire.ParsePacket(encoded); err == nil {

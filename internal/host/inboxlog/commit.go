@@ -26,7 +26,7 @@ const (
 
 var errCommitTimeout = fmt.Errorf("write the inbox: the disk has not completed a write for %v", commitTimeout)
 
-// runCommits commits at once after a quiet period, and otherwise once per interval.
+// runCommits commits at once after a quiet period, and otherwise once per interval or as ScheduleSync says.
 func (log *diskLog) runCommits() {
 	var indexSyncDue <-chan time.Time
 	for {
@@ -38,22 +38,33 @@ func (log *diskLog) runCommits() {
 			continue
 		case <-log.commitSignal:
 		}
-		previousEnd, pauseEnd, interruption := log.SyncedEnd(), time.Now().Add(log.options.CommitInterval), log.largeBatchSignal
-		if err := log.commit(); err != nil {
-			pauseEnd, interruption = time.Now().Add(retryInterval), nil
-			log.commitSignal.send()
-		} else if log.SyncedEnd() == previousEnd { // It has only passed on a request to sync checkpoints.
-			continue
-		}
-		indexSyncDue = time.After(indexSyncDelay)
 		select {
 		case <-log.stopped:
 			return
-		case <-interruption:
-		case <-time.After(time.Until(pauseEnd)):
+		case <-log.largeBatchSignal:
+		case <-log.commitTimer.C:
+		}
+		previousEnd := log.SyncedEnd()
+		log.commitTimer.Reset(log.options.CommitInterval)
+		err := log.commit()
+		if err == nil && log.SyncedEnd() == previousEnd { // It has only passed on a request to sync checkpoints.
+			log.commitTimer.Reset(0)
+			continue
+		}
+		if indexSyncDue = time.After(indexSyncDelay); err != nil {
+			log.commitSignal.send()
+			select {
+			case <-log.stopped:
+				return
+			case <-time.After(retryInterval):
+				log.commitTimer.Reset(0)
+			}
 		}
 	}
 }
+
+// ScheduleSync implements inbox.Log.
+func (log *diskLog) ScheduleSync(delay time.Duration) { log.commitTimer.Reset(delay) }
 
 // finishCommits counts as a commit, because the next one waits for it.
 func (log *diskLog) finishCommits() {

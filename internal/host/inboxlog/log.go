@@ -36,6 +36,8 @@ type diskLog struct {
 	checkpoints checkpointStore
 
 	commitSignal, largeBatchSignal signal
+	// commitTimer expires when the next commit may start.
+	commitTimer *time.Timer
 	// urgentMaintenanceSignal does not wait for the maintenanceInterval.
 	maintenanceSignal, urgentMaintenanceSignal signal
 	stopped                                    chan struct{}

@@ -22,7 +22,7 @@ func openLog(files diskio.FileSystem, directory string, options Options) (*diskL
 	log := &diskLog{
 		files:     &diskio.RetryingFileSystem{FileSystem: files, ProbePath: filepath.Join(directory, manifestName)},
 		directory: directory, options: options,
-		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1),
+		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), commitTimer: time.NewTimer(0),
 		maintenanceSignal: make(signal, 1), urgentMaintenanceSignal: make(signal, 1),
 		stopped:       make(chan struct{}),
 		recentKeys:    keyTable{},

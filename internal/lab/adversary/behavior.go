@@ -27,6 +27,9 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"replay": newReplayer,
 	// Offers messages and checkpoints first, and serves them after delay_ms (0: never).
 	"stall": newStaller,
+	// Promises its pushes count ms earlier than it can send them (0), and in each round with probability delays them by
+	// delay_ms (0: drops them).
+	"bad-parent": newBadParent,
 	// Forwards cells but serves nothing, and claims to have synced everything. It sends count requests per offer (0:
 	// one copy in all).
 	"download": newDownloader,

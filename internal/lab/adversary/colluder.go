@@ -141,6 +141,9 @@ func (colluder *Colluder) TakeActions() node.Actions {
 		colluder.Node.Roster = actions.Roster
 		*colluder.getSchedule() = *schedule.New(actions.Roster)
 	}
+	if colluder.areOffersWithheld {
+		actions.Packets = slices.DeleteFunc(actions.Packets, func(outgoing wire.AddressedPacket) bool { return outgoing.Packet.Release != nil })
+	}
 	for index, outgoing := range actions.Frames {
 		if link := colluder.GetLink(outgoing.Link); link != nil {
 			actions.Frames[index].Frame = link.translateSent(outgoing.Frame, colluder.areOffersWithheld)

@@ -18,6 +18,8 @@ func (counts *outputCounts) add(actions node.Actions) {
 			counts.forwardedCells++
 		case outgoing.Packet.Cell != nil:
 			counts.coverCells++
+		case outgoing.Packet.Release != nil:
+			counts.bodies++
 		default:
 			counts.otherPackets++
 		}
@@ -27,7 +29,7 @@ func (counts *outputCounts) add(actions node.Actions) {
 			counts.statuses++
 		}
 		counts.announcements += len(outgoing.Frame.Offers)
-		if slices.ContainsFunc(outgoing.Frame.Bodies, func(body *message.Message) bool { return body != nil }) {
+		if slices.ContainsFunc(outgoing.Frame.ListBodies(), func(body *message.Message) bool { return body != nil }) {
 			counts.bodies++
 		}
 	}

@@ -27,6 +27,8 @@ type Link struct {
 	claimedSettledCount uint64
 	// unansweredCount is the requests sent whose bodies have not arrived.
 	unansweredCount int
+	// droppedPushCount is the pushes that a badParent has dropped.
+	droppedPushCount uint64
 
 	// addedOffers are the behavior's unsettled offers. settledAddedCount is the number of its earlier ones.
 	addedOffers       []addedOffer

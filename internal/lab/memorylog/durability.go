@@ -43,6 +43,15 @@ func (log *Log) FailSync() { log.isSyncFailing = true }
 // IsSyncFailing implements inbox.Log.
 func (log *Log) IsSyncFailing() bool { return log.isSyncFailing }
 
+// ScheduleSync implements inbox.Log. The caller of TakeSyncDelay starts the sync.
+func (log *Log) ScheduleSync(delay time.Duration) { log.syncDelay, log.hasSyncDelay = delay, true }
+
+// TakeSyncDelay returns the argument of the latest ScheduleSync, once.
+func (log *Log) TakeSyncDelay() (delay time.Duration, exists bool) {
+	exists, log.hasSyncDelay = log.hasSyncDelay, false
+	return log.syncDelay, exists
+}
+
 // Crash loses all unsynced changes, except for the first keptCount unsynced
 // entries, which become durable.
 func (log *Log) Crash(keptCount int) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"time"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
@@ -37,6 +38,9 @@ type Log struct {
 	progress      *inbox.Progress
 	skippedCount  int
 	isSyncFailing bool
+	// syncDelay is the argument of a ScheduleSync that TakeSyncDelay has yet to return, if hasSyncDelay.
+	syncDelay    time.Duration
+	hasSyncDelay bool
 
 	current State
 	synced  State

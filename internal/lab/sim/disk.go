@@ -26,8 +26,10 @@ type disk struct {
 	syncingBatchCount uint64
 	// syncing is the state of log that the current sync makes durable.
 	syncing memorylog.State
-	archive memorylog.ArchiveStorage
-	outbox  outbox.Snapshot
+	// syncEndTime is that of the latest sync. A timer before nextSyncTime has been replaced.
+	syncEndTime, nextSyncTime time.Duration
+	archive                   memorylog.ArchiveStorage
+	outbox                    outbox.Snapshot
 	// writing is the outbox write in progress, or nil.
 	writing *outbox.Snapshot
 	// rosters are the peer's newest, in ascending order of serial.
@@ -118,15 +120,32 @@ func (peer *peer) finishOutboxWrite() {
 	peer.markOverdueReports()
 }
 
+// scheduleSync replaces the timer of the next sync.
+func (peer *peer) scheduleSync(at time.Duration) {
+	peer.disk.nextSyncTime = at
+	peer.setTimer(at, event{kind: eventSyncBegin})
+}
+
+// rescheduleSync follows inbox.Log.ScheduleSync.
+func (peer *peer) rescheduleSync() {
+	if delay, exists := peer.disk.log.TakeSyncDelay(); exists {
+		peer.scheduleSync(max(peer.now+delay, peer.disk.syncEndTime+1))
+	}
+}
+
 func (peer *peer) beginSync() {
+	if peer.now < peer.disk.nextSyncTime {
+		return
+	}
 	if peer.isDirectory { // A checkpoint without listings reaches no log, and perhaps no link.
 		peer.observeCheckpoints(peer.getStatus().Chain.HeadCheckpoint)
 	}
 	disk := &peer.disk
 	if disk.syncing = disk.log.GetState(); disk.syncing != disk.log.GetSyncedState() {
-		peer.setTimer(peer.now+syncDelay, event{kind: eventSyncEnd})
+		disk.syncEndTime = peer.now + syncDelay
+		peer.setTimer(disk.syncEndTime, event{kind: eventSyncEnd})
 	}
-	peer.setTimer(peer.now+syncInterval, event{kind: eventSyncBegin})
+	peer.scheduleSync(peer.now + syncInterval)
 }
 
 func (peer *peer) finishSync() {

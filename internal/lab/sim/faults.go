@@ -148,7 +148,7 @@ func (peer *peer) start(state scenario.Disk) {
 		_ = peer.installRoster(newest) // SelectInitial has checked it
 	}
 	peer.recorder.EndAbsence(peer.now, checker.AbsenceDown)
-	peer.setTimer(peer.now+time.Duration(peer.sampleUniform()*float64(syncInterval)), event{kind: eventSyncBegin})
+	peer.scheduleSync(peer.now + time.Duration(peer.sampleUniform()*float64(syncInterval)))
 	peer.applyActions()
 	if simulation.plan.Peers[peer.index].IsDirectory {
 		peer.receiveEpoch(simulation.operator.epochs[0]) // It is configuration, like the first roster.

@@ -21,8 +21,10 @@ const (
 		no_directory = true
 		network = {round_trip_ms = [30, 160]}
 	`
-	shortTree     = "parameters = {fanout = [3, 1, 2], max_channel_length = 2}\n"
-	shortRounds   = "parameters = {fanout = [3, 2], round_ms = 250, max_channel_length = 2}\n"
+	shortTree   = "parameters = {fanout = [3, 1, 2], max_channel_length = 2}\n"
+	shortRounds = "parameters = {stripe_count = 0, fanout = [3, 2], round_ms = 250, max_channel_length = 2}\n"
+	// Offers and requests show when a desk got a tip only without stripes.
+	offersOnly    = "parameters = {stripe_count = 0, fanout = [3, 1, 2], max_channel_length = 2}\n"
 	relaying      = "adversary = {share = 0.2}\n"
 	oneShots      = "phase = [{duration_s = 8, rate = 15, payload_size = 8}]\n"
 	conversations = "phase = [{duration_s = 6, rate = 20, payload_size = 8, channel_share = 1, channel_spacing_s = 3, conversations = true}]\n"
@@ -60,7 +62,7 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 			`Cell\.Layer=1 in round \+0 \| (announcers|distinct values)`,
 		},
 		"signed hour": {
-			shortTree + relaying + `
+			offersOnly + relaying + `
 			phase = [
 				{duration_s = 1, rate = 200, payload_size = 8}, {duration_s = 3620},
 				{duration_s = 30, rate = 5, payload_size = 8},
@@ -80,7 +82,7 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 			`announcement of the message \| $`,
 		},
 		"self_release_amendments": {
-			shortTree + relaying + conversations + `control = {weakness = "self_release_amendments"}`,
+			offersOnly + relaying + conversations + `control = {weakness = "self_release_amendments"}`,
 			`announcement of the .* \| is a (correction|retraction)`,
 		},
 		"self_release_replies": {
@@ -88,7 +90,7 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 			`announcement of the message \| is a reply`,
 		},
 		"never_pull": {
-			shortTree + relaying + `control = {weakness = "never_pull"}
+			offersOnly + relaying + `control = {weakness = "never_pull"}
 			phase = [{duration_s = 20, rate = 20, payload_size = 8}]`,
 			`(announcement of|requests for) the message \| $`,
 		},

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"treecast/internal/core/availability"
-	"treecast/internal/core/gossip"
 	"treecast/internal/core/node"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
@@ -99,6 +98,8 @@ func (recorder *recorder) HandlePacket(now clock.Local, from roster.Index, packe
 	recorder.recordContact(now, from)
 	if packet.Cell != nil {
 		recorder.recordCell(from, packet.Cell)
+	} else if packet.Release != nil && !recorder.collector.colluders.Contains(from) {
+		recorder.recordRelease(from, packet.Release)
 	}
 	recorder.Core.HandlePacket(now, from, packet)
 }
@@ -168,27 +169,21 @@ func (recorder *recorder) HandleFrame(now clock.Local, link wire.LinkID, frame *
 			}
 			for _, pushed := range frame.Pushes {
 				seen := recorder.recordBody(pushed.Body)
-				seen.addAnnouncement(peer, seen.ToMs(recorder.estimatePushTime(pushed, sentAt)))
+				seen.addAnnouncement(peer, seen.ToMs(sentAt))
 			}
 		}
 	}
 	recorder.Core.HandleFrame(now, link, frame)
 }
 
-// estimatePushTime returns the time of the nearest release for a push whose forward count shows
-// a leaf, which removes the errors of the clocks and the queues. Otherwise it returns sentAt.
-func (recorder *recorder) estimatePushTime(pushed wire.Push, sentAt clock.Network) clock.Network {
-	const maxLinkCount, maxError = 32, 100 * time.Millisecond
-	if (pushed.ForwardCount+1)*maxLinkCount < gossip.GetLeafCopyCount(recorder.config.Roster) {
-		return sentAt
+// recordRelease takes what an entry relay sees. It dates the announcement of leaf at its round's release, which removes the
+// errors of the clocks and the queues.
+func (recorder *recorder) recordRelease(leaf roster.Index, release *wire.Release) {
+	if body, err := message.ParseTrusted(recorder.config.Roster.NetworkID(), bytes.Clone(release.Message)); err == nil {
+		releasedAt := recorder.timetable.GetSlot(release.Round, recorder.config.Roster.Parameters.Fanout.LayerCount()).End
+		seen := recorder.recordBody(body)
+		seen.addAnnouncement(leaf, seen.ToMs(min(releasedAt, recorder.now)))
 	}
-	timetable := recorder.timetable
-	for round := timetable.GetRound(sentAt.Add(-timetable.GetMaxTreeDuration())); round <= recorder.presentRound; round++ {
-		if releaseAt := timetable.GetSlot(round, recorder.config.Roster.Parameters.Fanout.LayerCount()).End; sentAt.Sub(releaseAt).Abs() <= maxError {
-			return releaseAt
-		}
-	}
-	return sentAt
 }
 
 // recordRequester takes the bodies with which the colluder answers peer.

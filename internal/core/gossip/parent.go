@@ -1,0 +1,148 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"treecast/internal/core/counter"
+	"treecast/internal/format/clock"
+)
+
+// A neighbor can promise any time, so a node times its parents' pushes against the public time of the release.
+const (
+	// A push takes hopDelay and transitPercent of a round trip, which includes the mean delay of lost packets.
+	hopDelay       = 5 * time.Millisecond
+	transitPercent = 75
+	// A node leaves a working parent for a gain of minRouteGain, and only in one of switchDivisor rounds, because
+	// all neighbors of an idle uplink would otherwise subscribe at once. It does not wait once the link's lateness exceeds maxTrustedLateness.
+	minRouteGain       = 15 * time.Millisecond
+	switchDivisor      = 4
+	maxTrustedLateness = 125 * time.Millisecond
+	// A link's lateness is the moving average, over latenessSampleCount pushes, of their delay beyond latenessTolerance. A missing
+	// push counts as arriving at missArrival. It decays by one part in latenessDecayDivisor per round, so that the link is tried again.
+	latenessSampleCount  = 32
+	latenessTolerance    = 75 * time.Millisecond
+	missArrival          = 3 * time.Second
+	latenessDecayDivisor = 128
+	// Each miss delays the node's own promises for that stripe by missPenaltyStep, so that it does not pass on a false one.
+	// A push leaves one part in missPenaltyDivisor of that, and a round removes one in missPenaltyDecayDivisor.
+	missPenaltyStep         = 300 * time.Millisecond
+	missPenaltyDivisor      = 4
+	missPenaltyDecayDivisor = 16
+)
+
+// getPromisedArrival returns when a stripe arrives from the neighbor if its wire.Route is true.
+func (neighbor *link) getPromisedArrival(index int) time.Duration {
+	return neighbor.getRoute(index).Departure.Duration() + neighbor.minLatency*transitPercent/100 + hopDelay
+}
+
+// estimateArrival returns when a stripe would arrive from neighbor, or noRoute. After a miss, a neighbor
+// counts only once it has offered something, which excludes at once all those that withhold everything.
+func (gossip *Gossip) estimateArrival(neighbor *link, index int) time.Duration {
+	if neighbor.getRoute(index).Departure == 0 || neighbor.routes.isAbsent || neighbor.routes.offeredAt.Add(pushDeadline) < gossip.missedAt {
+		return noRoute
+	}
+	return min(neighbor.getPromisedArrival(index)+neighbor.routes.lateness+gossip.getRequestDelay(neighbor), noRoute)
+}
+
+// updateRoutes runs at each round's pushDeadline, so that no change falls between its pushes, and its offers carry the changes.
+func (gossip *Gossip) updateRoutes(now clock.Instant) {
+	if gossip.nextUpdateAt = clock.Never; len(gossip.stripes) == 0 {
+		return
+	}
+	gossip.updateLateness(now.Network)
+	for index := range gossip.stripes {
+		s := &gossip.stripes[index]
+		s.missPenalty -= s.missPenalty / missPenaltyDecayDivisor
+		s.previousCount, s.pushedCount, s.pulledCount = s.pushedCount, 0, 0
+		gossip.selectParent(now.Local, index)
+	}
+	round := gossip.FindNextRound(now.Network.Add(gossip.timetable.RoundDuration()/4 - pushDeadline))
+	gossip.updatedAt, gossip.nextUpdateAt = now.Local, gossip.roundUpToAnnounceTick(now.ToLocal(gossip.getReleaseTime(round)).Add(pushDeadline))
+}
+
+// updateLateness removes what three quarters of the links share. That comes from failures further up, and would end all routes.
+func (gossip *Gossip) updateLateness(now clock.Network) {
+	values, absence := make([]time.Duration, 0, maxInboundLinkCount), gossip.Availability.GetActive(now).Absence()
+	for _, neighbor := range gossip.links {
+		state := &neighbor.routes
+		state.lateness -= state.lateness / latenessDecayDivisor
+		if state.isAbsent = absence.Contains(neighbor.peer); !state.isAbsent && len(state.received.Stripes) > 0 {
+			values = append(values, state.lateness)
+		}
+	}
+	if len(values) == 0 {
+		return
+	}
+	slices.Sort(values)
+	for _, neighbor := range gossip.links {
+		neighbor.routes.lateness = max(neighbor.routes.lateness-values[len(values)/4], 0)
+	}
+}
+
+// selectParent also sets the stripe's arrival.
+func (gossip *Gossip) selectParent(now clock.Local, index int) {
+	s, best := &gossip.stripes[index], (*link)(nil)
+	switch s.arrival, gossip.isPlanned = noRoute, false; {
+	case !gossip.takesPushes():
+	case s.isEntryRelay:
+		s.arrival = gossip.getGatherDelay()
+	default:
+		best, s.arrival = gossip.findBestParent(index)
+	}
+	if best == s.parent {
+		return
+	}
+	for _, changed := range [...]*link{s.parent, best} {
+		if changed != nil {
+			changed.routes.subscriptions ^= 1 << index
+		}
+	}
+	s.parent, s.subscribedAt = best, now
+	gossip.Counters.Increment(counter.ParentChanged)
+	gossip.scheduleAnnounce(now)
+}
+
+func (gossip *Gossip) findBestParent(index int) (best *link, bestArrival time.Duration) {
+	bestArrival, limit := noRoute, noRoute
+	if parent := gossip.stripes[index].parent; parent != nil {
+		if bestArrival = gossip.estimateArrival(parent, index); bestArrival < noRoute {
+			best, limit = parent, bestArrival-minRouteGain
+		}
+	}
+	if best != nil && best.routes.lateness <= maxTrustedLateness && gossip.Random.IntN(switchDivisor) != 0 {
+		return best, bestArrival
+	}
+	for _, neighbor := range gossip.links {
+		if arrival := gossip.estimateArrival(neighbor, index); arrival < limit && neighbor.routes.subscriptions.Count() < gossip.getMaxSubscriptionCount() {
+			best, bestArrival, limit = neighbor, arrival, arrival
+		}
+	}
+	return best, bestArrival
+}
+
+// addArrival takes the time from a release until the neighbor pushed a stripe.
+func (neighbor *link) addArrival(index int, arrival time.Duration) {
+	sample := max(arrival-neighbor.getPromisedArrival(index)-latenessTolerance, 0)
+	neighbor.routes.lateness += (sample - neighbor.routes.lateness) / latenessSampleCount
+}
+
+// recordPush times the first message that the parent has pushed in each round.
+func (s *stripe) recordPush(now clock.Local, index int, origin clock.Local) {
+	if s.pushedCount++; origin > s.subscribedAt && origin > s.measuredAt {
+		s.measuredAt, s.missPenalty = now, s.missPenalty/missPenaltyDivisor
+		s.parent.addArrival(index, now.Sub(origin))
+	}
+}
+
+// recordPull counts a miss once per round if offers supply more of a stripe than its parent has. Fewer
+// messages are no evidence, because a leaf can keep its own from the entry relays.
+func (gossip *Gossip) recordPull(now clock.Local, index int) {
+	s := &gossip.stripes[index]
+	if s.pulledCount++; s.pulledCount != max(s.previousCount, s.pushedCount)+1 || s.parent == nil || now.Sub(s.subscribedAt) < pushDeadline {
+		return
+	}
+	gossip.Counters.Increment(counter.PushMissed)
+	s.parent.addArrival(index, missArrival)
+	gossip.missedAt, s.missPenalty = now, min(s.missPenalty+missPenaltyStep, pushDeadline)
+}
