@@ -46,6 +46,7 @@ const (
 	LinkClosedProtocolError
 	ProbeSent
 	ProbeAnswered
+	KeepaliveSent
 	BitmapRejected
 	RosterInstalled
 	RosterRefused
@@ -93,6 +94,7 @@ var descriptions = [EventCount][2]string{
 	LinkClosedProtocolError: {"links_closed_protocol_error", "Links closed because the neighbor broke the protocol."},
 	ProbeSent:               {"probes_sent", "Reachability probes sent."},
 	ProbeAnswered:           {"probes_answered", "Reachability probes answered in time."},
+	KeepaliveSent:           {"keepalives_sent", "Datagrams with which this outbound relay has kept its NAT open."},
 	BitmapRejected:          {"bitmaps_rejected", "Availability bitmaps that the directory did not sign."},
 	RosterInstalled:         {"rosters_installed", "Roster updates that this node has accepted."},
 	RosterRefused:           {"rosters_refused", "Roster updates that were invalid, not newer, or unsafe for a running node."},

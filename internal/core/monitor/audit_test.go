@@ -2,6 +2,7 @@ package monitor_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"treecast/internal/core/availability"
@@ -23,8 +24,8 @@ type population struct {
 	absentColluderCount, offlineCount, brokenCount, victimCount roster.Index
 	// hasClosedPorts: the broken relays report a closed port. losesProbes: no probe leaves the auditor.
 	hasClosedPorts, losesProbes bool
-	// The honest relays of floodedLayer have full batches, from which they discard three probes in four.
-	floodedLayer int
+	// The honest relays at floodedHop, which is 1 for the audited relay and 2 for its child, have full batches, from which they discard three probes in four.
+	floodedHop int
 }
 
 func (roles population) buildAbsence(memberCount int) schedule.Absence {
@@ -37,22 +38,22 @@ func (roles population) buildAbsence(memberCount int) schedule.Absence {
 	return absence
 }
 
-// reportProbe lets colluders frame: they forward as first hops, confirm and drop as parents, and deny as children.
-func (roles population) reportProbe(auditor *monitor.Auditor, order *wire.PathOrder) {
+// reportProbe lets colluders frame: they deny as children, and confirm and drop otherwise.
+func (roles population) reportProbe(auditor *monitor.Auditor, probe availability.AuditProbe) {
 	hasArrived := !roles.losesProbes
-	for index, relay := range order.Path {
+	for index, relay := range probe.Path[probe.Layer-1:] {
 		isColluder, isOffline, isFaulty := relay%100 < 20, relay%100 >= 100-roles.offlineCount, relay%100 >= 100-roles.offlineCount-roles.brokenCount
-		report := wire.DutyReport{Round: order.Round, Layer: uint8(index + 1)}
-		if index+1 == roles.floodedLayer && !isColluder {
-			report.Digests, hasArrived = make([]wire.KeyDigest, fullBatchSize), hasArrived && order.Seed[0]%4 == 0
+		report := wire.DutyReport{Round: probe.Round, Layer: uint8(probe.Layer + index)}
+		if index+1 == roles.floodedHop && !isColluder {
+			report.Digests, hasArrived = make([]wire.KeyDigest, fullBatchSize), hasArrived && probe.Seed[0]%4 == 0
 		}
-		if hasArrived && (!isColluder || index < 3) {
-			report.Digests = append(report.Digests, onion.ComputePathDigest(order, index+1))
+		if hasArrived && (!isColluder || index == 0) {
+			report.Digests = append(report.Digests, onion.ComputePathDigest(probe.PathOrder, probe.Layer+index))
 		}
 		if !isOffline {
 			auditor.HandleHeartbeat(relay, &wire.Heartbeat{IsPortClosed: isFaulty && roles.hasClosedPorts, Reports: []wire.DutyReport{report}})
 		}
-		hasArrived = hasArrived && !isFaulty && (!isColluder || index == 0 && relay%100 >= roles.absentColluderCount)
+		hasArrived = hasArrived && !isFaulty && relay%100 >= roles.absentColluderCount
 	}
 }
 
@@ -60,7 +61,7 @@ func (roles population) reportProbe(auditor *monitor.Auditor, order *wire.PathOr
 func (roles population) runAudit(auditor *monitor.Auditor, duties *schedule.Schedule, firstRound, roundCount int) (levels []availability.AuditLevel) {
 	absence := roles.buildAbsence(duties.Roster().MemberCount())
 	for round := firstRound; round < firstRound+roundCount; round++ {
-		for _, order := range auditor.DrawProbes(duties, uint64(round), absence, nil) {
+		for _, order := range auditor.DrawProbes(duties, uint64(round), absence) {
 			roles.reportProbe(auditor, order)
 		}
 		auditor.Output.Take()
@@ -74,15 +75,25 @@ func newAuditor() *monitor.Auditor {
 }
 
 func newLargeSchedule(t *testing.T, memberCount int) *schedule.Schedule {
-	duties := schedule.New(rostertest.NewNetwork(t, memberCount, nil).Roster)
-	return duties
+	return newMixedSchedule(t, memberCount, 0, 0)
+}
+
+// newMixedSchedule has outbound relays from firstPercentile to before endPercentile.
+func newMixedSchedule(t *testing.T, memberCount, firstPercentile, endPercentile int) *schedule.Schedule {
+	return schedule.New(rostertest.NewNetwork(t, memberCount, func(_ *roster.Parameters, members []roster.Member) {
+		for block := range slices.Chunk(members, 100) {
+			rostertest.MakeOutbound(block[firstPercentile:endPercentile])
+		}
+	}).Roster)
 }
 
 func TestAuditLevelStaysBelowTheShareOfAbsentColluders(t *testing.T) {
 	t.Parallel()
 	const roundCount, settledRound = 3000, 50
-	for _, memberCount := range []int{1000, 4000} {
-		duties := newLargeSchedule(t, memberCount)
+	for network, duties := range map[string]*schedule.Schedule{
+		"1,000 members": newLargeSchedule(t, 1000), "4,000 members": newLargeSchedule(t, 4000),
+		"honest outbound relays": newMixedSchedule(t, 1000, 25, 65), "outbound colluders": newMixedSchedule(t, 1000, 0, 40),
+	} {
 		for name, test := range map[string]struct {
 			population
 			minLevel availability.AuditLevel
@@ -94,9 +105,8 @@ func TestAuditLevelStaysBelowTheShareOfAbsentColluders(t *testing.T) {
 			"fewer droppers hide them":     {population{absentColluderCount: 2, victimCount: 18, offlineCount: 15}, 0},
 			"many relays are offline":      {population{offlineCount: 35}, 0},
 			"faulty relays are online":     {population{brokenCount: 15, victimCount: 5}, 0},
-			"parents are flooded":          {population{victimCount: 25, offlineCount: 15, floodedLayer: 2}, 0},
-			"victims are flooded":          {population{victimCount: 25, offlineCount: 15, floodedLayer: 3}, 0},
-			"children are flooded":         {population{victimCount: 25, offlineCount: 15, floodedLayer: 4}, 0},
+			"victims are flooded":          {population{victimCount: 25, offlineCount: 15, floodedHop: 1}, 0},
+			"children are flooded":         {population{victimCount: 25, offlineCount: 15, floodedHop: 2}, 0},
 			"many ports are closed":        {population{brokenCount: 30, hasClosedPorts: true}, 0},
 			"the auditor's cells are lost": {population{victimCount: 25, offlineCount: 10, losesProbes: true}, 0},
 		} {
@@ -107,8 +117,8 @@ func TestAuditLevelStaysBelowTheShareOfAbsentColluders(t *testing.T) {
 					wrongCount++
 				}
 			}
-			if t.Logf("%d members, %s: the rounds by level are %v", memberCount, name, countsByLevel); wrongCount > roundCount/100 {
-				t.Errorf("%d members, %s: %d rounds have a wrong level; expected at most 1%%", memberCount, name, wrongCount)
+			if t.Logf("%s, %s: the rounds by level are %v", network, name, countsByLevel); wrongCount > roundCount/100 {
+				t.Errorf("%s, %s: %d rounds have a wrong level; expected at most 1%%", network, name, wrongCount)
 			}
 		}
 	}
@@ -119,7 +129,7 @@ func TestAuditDoesNotCoverColludersThatHaveReturned(t *testing.T) {
 	for _, isMissed := range []bool{false, true} {
 		auditor := newAuditor()
 		if levels := droppers.runAudit(auditor, duties, 1000, 100); levels[1] != 0 || levels[99] != availability.MaxAuditLevel || auditor.GetLevel(victims.buildAbsence(1000)) != 0 {
-			t.Fatalf("the levels are %v; expected 0 for a sweep of the first pool, then the highest, and 0 for other relays", levels)
+			t.Fatalf("the levels are %v; expected 0 before the first reports, then the highest, and 0 for other relays", levels)
 		}
 		if !isMissed {
 			victims.runAudit(auditor, duties, 1100, 20)
@@ -142,11 +152,33 @@ func TestMonitorCannotKeepAnOldAuditByRestartingTheLaterOnes(t *testing.T) {
 		if round%30 == 0 {
 			active = widened
 		}
-		for _, order := range auditor.DrawProbes(duties, round, active, nil) {
+		for _, order := range auditor.DrawProbes(duties, round, active) {
 			population{}.reportProbe(auditor, order)
 		}
 	}
 	if level := auditor.GetLevel(absence); level != 0 {
 		t.Errorf("the level is %d after the absent relays have worked for 300 rounds; expected 0", level)
+	}
+}
+
+func TestColludersOfOnePoolCannotStandForAll(t *testing.T) {
+	duties := newLargeSchedule(t, 4000)
+	const firstRound = 4 * schedule.EpochRoundCount
+	for layer := 2; layer <= 4; layer++ {
+		absence, auditor := population{victimCount: 15, offlineCount: 10}.buildAbsence(4000), newAuditor()
+		for offset := range duties.GetPoolSize(layer) {
+			if relay := duties.GetPoolMember(firstRound, layer, offset); relay%100 < 20 {
+				absence[relay/8] |= 1 << (relay % 8)
+			}
+		}
+		for round := range uint64(schedule.EpochRoundCount) {
+			for _, probe := range auditor.DrawProbes(duties, firstRound+round, absence) {
+				population{absentColluderCount: 20, offlineCount: 10}.reportProbe(auditor, probe)
+			}
+			auditor.Output.Take()
+		}
+		if level, share := auditor.GetLevel(absence), float64(duties.GetPoolSize(layer))/4000; float64(level)*availability.AuditLevelShare > share {
+			t.Errorf("the level is %d while the %.2f of the colluders that are in layer %d are left out", level, share, layer)
+		}
 	}
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // updateExclusions excludes the relays with the strongest evidence first, because each explains its partners' losses.
-func (monitor *Monitor) updateExclusions(now clock.Local) {
+func (monitor *Monitor) updateExclusions(now clock.Local, round uint64) {
 	monitor.updateBaselines(now)
 	var candidates []evidence
 	monitor.recentExclusionCount = 0
@@ -39,6 +39,7 @@ func (monitor *Monitor) updateExclusions(now clock.Local) {
 		case record.isExcluded && record.cause.score > 0 && now.Sub(record.excludedAt) <= reviewDuration+monitor.heartbeatInterval:
 			monitor.reviewExclusion(record)
 		case record.isExcluded:
+			monitor.waiveUnreachableClass(relay, round)
 			record.readmitIfDue(now)
 		}
 		// A relay can lie about its port, so that neither ends a review nor hides a loss.
@@ -66,6 +67,19 @@ func (monitor *Monitor) updateExclusions(now clock.Local) {
 	}
 	if float64(monitor.recentExclusionCount) > alertExclusionShare*float64(monitor.Roster.RelayCount()) {
 		monitor.alertUntil = now.Add(alertExtension + monitor.heartbeatInterval)
+	}
+}
+
+// waiveUnreachableClass lets an excluded relay pass its probes in any class once it has no duty in that of its losses, which can take hours to return.
+func (monitor *Monitor) waiveUnreachableClass(relay roster.Index, round uint64) {
+	cause := &monitor.standings[relay].cause
+	layer := cause.class + 1
+	if cause.role == roleSender {
+		layer--
+	}
+	if cause.class != anyClass && layer > 0 && monitor.Roster.IsLarge() &&
+		(layer > monitor.Roster.Parameters.Fanout.LayerCount() || !monitor.schedule.IsOnDuty(relay, round, layer)) {
+		cause.class = anyClass
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// markInterval is the least time between two completeness marks.
 	markInterval = 250 * time.Millisecond
+	// A proof of a majority is requested proofLeadTime before the head is stale.
+	proofLeadTime = 3 * time.Second
 	// An acceptance takes over half of the relays, and a fifth may lie. With these steps, the score of the replies
 	// rises if over 5 in 14 are ahead.
 	aheadStep, levelStep          = 9, -5
@@ -108,7 +110,7 @@ func (node *Node) confirmHead() clock.Local {
 	}
 	if overdueAt := max(signedAt.Add(follower.EffectDelay), state.resumedAt); node.prober.GetProvenAt() >= overdueAt {
 		return max(signedAt, node.gossip.GetHeadConfirmedAt())
-	} else if now.Sub(signedAt) > follower.StaleTimeout {
+	} else if now.Sub(signedAt) > follower.StaleTimeout-proofLeadTime {
 		node.prober.RequestProof(overdueAt)
 	}
 	return signedAt

@@ -123,9 +123,8 @@ type Actions struct {
 	// RosterChunk, if not nil, is to be assembled and stored. At most one is
 	// outstanding; the driver reports its result with HandleRosterChunkStored.
 	RosterChunk *gossip.RosterChunk
-	// Packets are sent at once and ahead of frames. The core paces them. A packet
-	// for a member that is not a relay always answers a packet just received, and
-	// goes to the address from which that came.
+	// Packets are sent at once and ahead of frames. The core paces them. A packet for a member
+	// that is not a public relay goes to the address of that member's latest packet.
 	Packets []wire.AddressedPacket
 	Frames  []wire.AddressedFrame
 	// Closes are links to close, before Dials are started.

@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
+	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
@@ -20,6 +21,8 @@ const (
 	splitStart, splitEnd = 12 * time.Second, 24 * time.Second
 	// promisedStopDelay is how long a node may still accept after a partition has begun.
 	promisedStopDelay = 5 * time.Second
+	// maxWarningDelay counts from the first listing that the partition leaves unreplicated, which can be a round after its start.
+	maxWarningDelay = 5300 * time.Millisecond
 )
 
 // probeSplitter drops the probe replies of half of the relays from splitStart to splitEnd. All
@@ -71,9 +74,15 @@ func (s *probeSplitter) Tick(now clock.Local) {
 		s.counts.earlyWarnings++
 	case isUnproven:
 		s.counts.unprovenWarnings++
-	case s.isSplitFor(promisedStopDelay) && !hasWarning("no_majority"):
+	case s.isSplitFor(promisedStopDelay) && !hasWarning("no_majority") && isWarningDue(s.GetStatus(now)):
 		s.counts.missingWarnings++
 	}
+}
+
+func isWarningDue(status node.Status) bool {
+	return slices.ContainsFunc(status.Chain.Unreplicated, func(checkpoint *chain.Checkpoint) bool {
+		return checkpoint.Listed.End > status.Chain.Head.ReplicatedEnd && status.Time.Network.Sub(checkpoint.Time) > maxWarningDelay
+	})
 }
 
 func (s *probeSplitter) TakeActions() node.Actions {

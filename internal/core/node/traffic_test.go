@@ -78,7 +78,7 @@ func TestTrafficHidesTheSender(t *testing.T) {
 
 func TestChangedLateAndReplayedCellsGoNoFurther(t *testing.T) {
 	t.Parallel()
-	const restarts = "[[fault]]\nkind = \"crash\"\nshare = 0.3\nat_s = 0.5\nduration_s = 0.05"
+	const restarts = "[[fault]]\nkind = \"crash\"\nshare = 0.6\nat_s = 0.5\nduration_s = 0.05"
 	for name, attempted := range map[string]experiment{
 		"changed":                  {interference: changeCells},
 		"late":                     {interference: delayCells},

@@ -37,4 +37,12 @@ func (test *majorityTest) record(score float64) {
 	}
 }
 
+// getConfidence rises from 0 without a majority, or just before its loss, to 1 at maxScore.
+func (test *majorityTest) getConfidence() float64 {
+	if !test.hasMajority {
+		return 0
+	}
+	return (test.score - majorityLossScore) / (maxScore - majorityLossScore)
+}
+
 func (test *majorityTest) isInDoubt() bool { return test.hasMajority && test.score < doubtScore }

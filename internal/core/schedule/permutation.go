@@ -69,7 +69,7 @@ type maskTable struct {
 }
 
 // sharedMaskTables is a direct-mapped cache, through which the nodes of a simulation share one table.
-var sharedMaskTables [16]atomic.Pointer[maskTable]
+var sharedMaskTables [64]atomic.Pointer[maskTable]
 
 func (p *permutation) getMaskTable(epoch uint64) *maskTable {
 	table := p.tables[epoch%2]
@@ -95,8 +95,8 @@ func (table *maskTable) getMask(step int, half uint32) uint32 {
 }
 
 // hash is a pseudo-random function that is independent of the permutations.
-func (p *permutation) hash(round uint64, value uint32) uint32 {
-	return p.encrypt(round, feistelRoundCount, value)
+func (p *permutation) hash(period uint64, value uint32) uint32 {
+	return p.encrypt(period, feistelRoundCount, value)
 }
 
 func (p *permutation) encrypt(tweak uint64, step int, value uint32) uint32 {

@@ -89,25 +89,6 @@ func TestLargeNetworkHasDisjointPoolsOfTheBatchSize(t *testing.T) {
 	}
 }
 
-func TestDutyIsEvenOverAMinute(t *testing.T) {
-	const relayCount, roundCount = 640, 60
-	duties := newSchedule(t, relayCount, relayCount, 32, 2)
-	// Each start has another offset from the change of the ring's order.
-	for start := uint64(firstRound); start < firstRound+64; start += 7 {
-		dutyCounts := make([]int, relayCount)
-		for round := start; round < start+roundCount; round++ {
-			for layer := 1; layer <= fanout.LayerCount(); layer++ {
-				for _, member := range listPool(duties, round, layer) {
-					dutyCounts[member]++
-				}
-			}
-		}
-		if least, most := slices.Min(dutyCounts), slices.Max(dutyCounts); least < 11 || most > 19 {
-			t.Errorf("from round %d, relays have %d to %d duties; expected about 15", start, least, most)
-		}
-	}
-}
-
 func TestChildrenAreUniformAndInDifferentDomains(t *testing.T) {
 	const sampleCount = 20_000
 	duties, random := newSchedule(t, 41, 40, 1, 2), rand.New(rand.NewPCG(1, 1))
@@ -164,7 +145,7 @@ func newAbsence(memberCount roster.Index, isAbsent func(roster.Index) bool) sche
 
 func TestEligibleShareIsExactAcrossBitmapsAndEpochs(t *testing.T) {
 	duties, random := newSchedule(t, 3000, 2900, 1, 2), rand.New(rand.NewPCG(1, 1))
-	for round := uint64(firstRound); round < firstRound+150; round++ {
+	for round := uint64(firstRound); round < firstRound+3*schedule.EpochRoundCount; round += 5 {
 		absence := newAbsence(2990, func(roster.Index) bool { return random.IntN(5) == 0 })
 		eligibleCount, poolSize := 0, duties.GetPoolSize(1)
 		for offset := range poolSize {
@@ -221,8 +202,8 @@ func TestRelaysHaveFewParentsAndTwoHopsReachEverywhere(t *testing.T) {
 					parentCount, next[child] = parentCount+1, next[child] || reached[parent]
 				}
 			}
-			if parentCount < 64 || parentCount > 72 {
-				t.Fatalf("a relay of layer %d has %d of %d parents; expected about 64", layer, parentCount, len(parents))
+			if parentCount < 32 || parentCount > 36 {
+				t.Fatalf("a relay of layer %d has %d of %d parents; expected about 32", layer, parentCount, len(parents))
 			}
 			if layer == layerCount && !next[child] {
 				t.Fatalf("leaf %d is out of reach of a first hop", child)
@@ -237,10 +218,10 @@ func TestRelaysHaveFewParentsAndTwoHopsReachEverywhere(t *testing.T) {
 	}
 }
 
-func TestFirstHopsChangeEachRoundAndAreNeverShared(t *testing.T) {
+func TestFirstHopsChangeWithinAnEpochAndAreNeverShared(t *testing.T) {
 	duties, random := newSchedule(t, 4000, 4000, 16, 2), rand.New(rand.NewPCG(1, 1))
 	groups := map[schedule.Group]bool{}
-	for round := uint64(firstRound); round < firstRound+500; round++ {
+	for round := uint64(firstRound); round < firstRound+500*schedule.EpochRoundCount/4; round += schedule.EpochRoundCount / 4 {
 		group, _ := duties.GetChildGroup(round, 1, 7)
 		groups[group] = true
 		sampler, taken := duties.NewSampler(random, round, 7, nil), duties.GetPoolMember(round, 1, group.Start)

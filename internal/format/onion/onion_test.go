@@ -178,7 +178,7 @@ func FuzzPeel(f *testing.F) {
 func TestPathProbeFollowsItsOrderAndLooksLikeCover(t *testing.T) {
 	f := newFixture(t, shape.Fanout{1, 1, 2}, nil)
 	order := &wire.PathOrder{Round: round, Seed: [16]byte{1}, Path: []roster.Index{3, 0, 2}}
-	next, cover := f.codecs[0].BuildPathProbe(rand.NewChaCha8([32]byte{}), order, f.listChildren), f.buildTree(nil)[0]
+	next, cover := f.codecs[0].BuildPathProbe(rand.NewChaCha8([32]byte{}), order, 1, f.listChildren), f.buildTree(nil)[0]
 	if next.To != 3 || next.Packet.Size() != cover.Packet.Size() {
 		t.Fatalf("the probe goes to %d and has %d bytes; expected 3 and %d", next.To, next.Packet.Size(), cover.Packet.Size())
 	}

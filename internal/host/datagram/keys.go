@@ -50,6 +50,14 @@ func (cache *keyCache) setRoster(members *roster.Roster) {
 
 // getCipher needs no key expansion, which would cost AES-GCM more than a probe's encryption.
 func (cache *keyCache) getCipher(peer roster.Index) (cipher.AEAD, error) {
+	key, err := cache.getKey(peer)
+	if err != nil {
+		return nil, err
+	}
+	return chacha20poly1305.New(key[:])
+}
+
+func (cache *keyCache) getKey(peer roster.Index) (*pairKey, error) {
 	if !cache.members.IsActive(peer) {
 		return nil, ErrUnknownMember
 	}
@@ -61,7 +69,7 @@ func (cache *keyCache) getCipher(peer roster.Index) (cipher.AEAD, error) {
 		}
 		*key = pairKey(derived)
 	}
-	return chacha20poly1305.New(key[:])
+	return key, nil
 }
 
 func (cache *keyCache) deriveKey(peer keys.TransportPublic) ([]byte, error) {

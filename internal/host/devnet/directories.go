@@ -37,7 +37,7 @@ func ChooseDirectories(members *roster.Roster, count int) (directories []roster.
 		return nil, fmt.Errorf("the directory count is %d, but the network has only %d relays", count, members.RelayCount())
 	}
 	for index := roster.Index(0); len(directories) < count; index++ {
-		if members.Member(index).IsRelay {
+		if members.IsPublicRelay(index) {
 			directories = append(directories, index)
 		}
 	}

@@ -251,14 +251,14 @@ func (diagnoser *Diagnoser) sampleRelays(members *roster.Roster) []roster.Index 
 	return diagnoser.drawRelays(members, confirmationSize, random.IntN)
 }
 
-// drawRelays returns up to count distinct relays other than this node.
+// drawRelays returns up to count distinct public relays other than this node.
 func (diagnoser *Diagnoser) drawRelays(members *roster.Roster, count int, drawRank func(relayCount int) int) (relays []roster.Index) {
-	otherCount := members.RelayCount()
-	if _, isRelay := members.RelayRank(diagnoser.Self); isRelay {
+	otherCount := members.PublicRelayCount()
+	if members.IsPublicRelay(diagnoser.Self) {
 		otherCount--
 	}
 	for len(relays) < min(count, otherCount) {
-		if relay := members.Relay(drawRank(members.RelayCount())); relay != diagnoser.Self && !slices.Contains(relays, relay) {
+		if relay := members.Relay(drawRank(members.PublicRelayCount())); relay != diagnoser.Self && !slices.Contains(relays, relay) {
 			relays = append(relays, relay)
 		}
 	}

@@ -34,11 +34,11 @@ type PortSurvey struct {
 }
 
 // repeatWhileRelaying calls test every workingInterval until ctx ends. isWorking is false while the
-// node is no relay, or has a fault that would falsify a port test.
+// node is no public relay, or has a fault that would falsify a port test.
 func (diagnoser *Diagnoser) repeatWhileRelaying(ctx context.Context, test func(members *roster.Roster, isWorking bool)) {
 	for wait.Sleep(ctx, workingInterval) == nil {
 		members, status := diagnoser.GetState()
-		test(members, status.IsRelay && !status.MayBeCutOff())
+		test(members, status.IsRelay && members.IsPublicRelay(diagnoser.Self) && !status.MayBeCutOff())
 	}
 }
 

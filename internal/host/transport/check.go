@@ -106,7 +106,7 @@ func (transport *Transport) CheckRelay(ctx context.Context, relay roster.Index, 
 // callRelay runs exchange on a new connection to relay, before its handshake.
 func (transport *Transport) callRelay(ctx context.Context, relay roster.Index, config *tls.Config, exchange func(*tls.Conn) error) (isConnected bool, err error) {
 	members := transport.identity.members.Load()
-	if _, isRelay := members.RelayRank(relay); !isRelay {
+	if !members.IsPublicRelay(relay) {
 		return false, errNotMember
 	}
 	connection, err := NewDialer(dialTimeout).DialContext(ctx, "tcp", members.Member(relay).Address.String())

@@ -67,7 +67,7 @@ func (transport *Transport) closeIfUnlisted(link *link) {
 // connectToPeer returns nil if no link could be established.
 func (transport *Transport) connectToPeer(peer roster.Index) *link {
 	members := transport.identity.members.Load()
-	if _, isRelay := members.RelayRank(peer); !isRelay {
+	if !members.IsPublicRelay(peer) {
 		return nil
 	}
 	connection, err := NewDialer(dialTimeout).DialContext(transport.lifetime, "tcp", members.Member(peer).Address.String())

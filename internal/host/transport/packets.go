@@ -21,8 +21,6 @@ const (
 	maxReadCount = 256
 	// maxReadSize holds the most datagrams that the kernel coalesces into one read.
 	maxReadSize = 64 << 10
-	// returnAddressCount can be small because the core answers a packet at once.
-	returnAddressCount = 256
 )
 
 // datagramReader is the receiving side of a UDP socket.
@@ -59,16 +57,7 @@ type packetSocket struct {
 	// portProbes wait to be sent. portProbeAnswers maps the nonce of each unanswered one to a channel to close.
 	portProbes       chan portProbe
 	portProbeAnswers sync.Map
-	// returnAddresses is direct-mapped by member index.
-	returnAddresses [returnAddressCount]returnAddress
-}
-
-// returnAddress is the route of the last packet of a member that is not a relay. Its firewall
-// or NAT passes only replies from the address to which it sent. Each member has its own
-// route, so that none can make this node answer the others from another address.
-type returnAddress struct {
-	member roster.Index
-	route  datagram.Route
+	returnRoutes     returnRoutes
 }
 
 func newPacketSocket(connection *net.UDPConn, config Config, counters *counters) (*packetSocket, error) {
@@ -107,7 +96,7 @@ func (socket *packetSocket) close() {
 }
 
 func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
-	socket.encoded = wire.AppendPacket(socket.encoded[:0], packet)
+	socket.encoded = wire.AppendPacket(socket.encoded[:0], packet.AddTag(socket.self, socket.sealer.ComputeTag))
 	route := socket.findRoute(to)
 	datagrams, datagramSize, err := socket.sealEncoded(to, route.Remote.Addr())
 	if err != nil || !route.Remote.IsValid() {
@@ -142,10 +131,7 @@ func (socket *packetSocket) findRoute(member roster.Index) datagram.Route {
 	if address := socket.members.GetListenAddress(member); address.IsValid() {
 		return datagram.Route{Local: socket.sourceIP, Remote: address}
 	}
-	if entry := socket.returnAddresses[member%returnAddressCount]; entry.member == member {
-		return entry.route
-	}
-	return datagram.Route{}
+	return socket.returnRoutes.findRoute(member)
 }
 
 // receivePackets returns the longest time until its next call.
@@ -200,8 +186,12 @@ func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, rece
 		socket.counters.add(PacketsDroppedMalformed, 1)
 		return
 	}
+	if packet.HasFalseTag(socket.self, socket.sealer.ComputeTag) {
+		socket.counters.add(DatagramsDroppedUnauthenticated, 1)
+		return
+	}
 	if !socket.members.GetListenAddress(from).IsValid() {
-		socket.returnAddresses[from%returnAddressCount] = returnAddress{member: from, route: route}
+		socket.returnRoutes.recordRoute(now, from, route)
 	}
 	socket.recordSizeReply(from, packet.ProbeReply)
 	socket.recordPortReply(packet.ProbeReply)

@@ -73,7 +73,7 @@ func (transport *Transport) RequestPortTest(ctx context.Context, tester roster.I
 // answerPortTest tests only the caller's own roster address, so nobody can point it at another host.
 func (transport *Transport) answerPortTest(session *tls.Conn) {
 	caller, err := transport.identity.identifyMember(session.ConnectionState())
-	if _, isRelay := transport.identity.members.Load().RelayRank(caller); err != nil || !isRelay {
+	if err != nil || !transport.identity.members.Load().IsPublicRelay(caller) {
 		return
 	}
 	defer transport.portTestCount.Add(-1)

@@ -56,6 +56,9 @@ func buildSpec(plan *scenario.Plan) devnet.Spec {
 			for index, planned := range plan.Peers {
 				members[index].Domain, members[index].IsRelay = planned.Host, planned.IsRelay()
 				members[index].IsStandby = planned.IsStandby
+				if planned.IsOutboundRelay {
+					members[index].Address = netip.AddrPort{}
+				}
 				members[index].ExtraTreeRate = planned.ExtraTreeRate
 				members[index].IsDirectory = planned.IsMonitor
 			}

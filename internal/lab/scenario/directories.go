@@ -22,7 +22,7 @@ const (
 func (plan *Plan) appointDirectories() error {
 	candidates := plan.selectPeers(func(index roster.Index) bool {
 		peer := plan.Peers[index]
-		return peer.IsRelay() && !peer.IsAdversary && !peer.IsInitiallyOffline && !peer.IsPartTime
+		return peer.IsPublicRelay() && !peer.IsAdversary && !peer.IsInitiallyOffline && !peer.IsPartTime
 	})
 	count := chain.MaxDirectoryCount
 	switch {
@@ -73,7 +73,7 @@ func (line *timeline) selectDirectories(at time.Duration, count int) []roster.In
 func (line *timeline) addReplacement(fault Fault) {
 	plan, at, count := line.plan, fault.At.Duration(), min(fault.Count, len(line.directories))
 	candidates := plan.selectPeers(func(peer roster.Index) bool {
-		return plan.Peers[peer].IsRelay() && line.isHonestAndRunning(peer, at) && !slices.Contains(line.directories, peer)
+		return plan.Peers[peer].IsPublicRelay() && line.isHonestAndRunning(peer, at) && !slices.Contains(line.directories, peer)
 	})
 	next := plan.extendDirectories(slices.Clone(line.directories[count:]), candidates, len(line.directories))
 	line.directories = plan.extendDirectories(next, line.directories, len(line.directories))

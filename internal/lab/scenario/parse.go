@@ -60,7 +60,11 @@ func parseWithStandbys(document []byte, overrides Overrides, standbyCount int) (
 	}
 	peerCount := *cmp.Or(overrides.PeerCount, &firstPass.PeerCount)
 	scenario := newDefaultScenario(peerCount)
-	relayCount := int(math.Round(float64(peerCount) * (1 - firstPass.Network.NATShare - firstPass.Network.SlowShare)))
+	readerShare := firstPass.Network.SlowShare
+	if firstPass.Network.HasNATReaders {
+		readerShare += firstPass.Network.NATShare
+	}
+	relayCount := int(math.Round(float64(peerCount) * (1 - readerShare)))
 	if _, err := roster.NewParameters(peerCount, relayCount-standbyCount, func(parameters *roster.Parameters) error {
 		scenario.Parameters = *parameters
 		err := tomlfile.Decode(document, scenario)

@@ -16,10 +16,10 @@ func TestAllRelaysKeepsColludersOutOfSlowAndNATShares(t *testing.T) {
 			phase = [{duration_s = 1}]`, areAllRelays))
 		relayCount, colludingRelayCount := 0, 0
 		for _, peer := range plan.Peers {
-			if peer.IsRelay() {
+			if peer.IsPublicRelay() {
 				relayCount++
 			}
-			if peer.IsRelay() && peer.IsAdversary {
+			if peer.IsPublicRelay() && peer.IsAdversary {
 				colludingRelayCount++
 			}
 		}

@@ -56,6 +56,8 @@ type Peer struct {
 	IsSlow                bool
 	// IsBehindNAT: the peer accepts no inbound connection or unsolicited datagram.
 	IsBehindNAT bool
+	// IsOutboundRelay: it relays nevertheless.
+	IsOutboundRelay bool
 	// AccessDelay is the peer's part of a one-way delay. See Plan.GetDelay.
 	AccessDelay time.Duration
 	// UplinkBitsPerSecond is 0 for an unlimited uplink.
@@ -66,7 +68,12 @@ type Peer struct {
 }
 
 // IsRelay returns the peer's relay flag in the first roster.
-func (peer Peer) IsRelay() bool { return !peer.IsStandby && !peer.IsSlow && !peer.IsBehindNAT }
+func (peer Peer) IsRelay() bool {
+	return peer.IsPublicRelay() || peer.IsOutboundRelay && !peer.IsStandby
+}
+
+// IsPublicRelay is IsRelay for the relays with an address.
+func (peer Peer) IsPublicRelay() bool { return !peer.IsStandby && !peer.IsSlow && !peer.IsBehindNAT }
 
 // GetDelay returns the one-way delay between two peers, without jitter.
 func (plan *Plan) GetDelay(from, to roster.Index) time.Duration {

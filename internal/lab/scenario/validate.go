@@ -131,6 +131,7 @@ func (v *validator) checkEnvironment(scenario *Scenario) {
 	checkNumber(v, "retention.max_size_mib", scenario.Retention.MaxSizeMiB, 0, 1<<20)
 	adversary := scenario.Adversary
 	checkNumber(v, "adversary.share", adversary.Share, 0, maxShare)
+	checkNumber(v, "adversary.outbound_share", adversary.OutboundShare, 0, 1)
 	checkNumber(v, "adversary.start_s", adversary.Start, 0, maxSeconds)
 	checkNumber(v, "adversary.probability", adversary.Probability, 0, 1)
 	checkNumber(v, "adversary.directory_victim_share", adversary.DirectoryVictimShare, 0, 1)

@@ -43,8 +43,8 @@ func TestProbeOfAnOvertakenOrderIsNoCopy(t *testing.T) {
 		sender := &peer{}
 		orderedRounds := sender.emission.orderedRounds[:]
 		orderedRounds[7%len(orderedRounds)], orderedRounds[9%len(orderedRounds)] = 7, 9
-		sender.countRootCell(&wire.Cell{Round: round})
-		if sender.countRootCell(&wire.Cell{Round: round}); sender.emission.maxCellCount != expectedCount {
+		sender.countRootCell(0, &wire.Cell{Round: round})
+		if sender.countRootCell(0, &wire.Cell{Round: round}); sender.emission.maxCellCount != expectedCount {
 			t.Errorf("two cells of round %d count as %d copies; expected %d", round, sender.emission.maxCellCount, expectedCount)
 		}
 	}

@@ -115,6 +115,9 @@ func (peer *peer) start(state scenario.Disk) {
 	}
 	peer.recoverDisk(state)
 	peer.startCount++
+	if peer.returnRoutes = (flowTable{timeout: returnRouteLifetime}); peer.nat != nil {
+		clear(peer.nat.expiryTimes) // The process has a new port.
+	}
 	peer.unreportedStep = 0
 	peer.isHostUp, peer.runningSince, peer.localEpoch = true, peer.now, clock.Local(epoch).Add(peer.clockOffset)
 	initial := roster.SelectInitial(peer.disk.rosters, peer.index)

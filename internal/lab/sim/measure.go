@@ -2,6 +2,7 @@ package sim
 
 import (
 	"treecast/internal/core/counter"
+	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/lab/checker"
 )
@@ -35,15 +36,15 @@ func (peer *peer) countBytes(total *uint64, size int) {
 	}
 }
 
-func (peer *peer) countPacket(packet wire.Packet) {
+func (peer *peer) countPacket(to roster.Index, packet wire.Packet) {
 	if order := packet.PathOrder; order != nil && len(order.Path) == 0 {
-		peer.countReportRequest(order.Round)
+		peer.recordReportRequest(to, order.Round)
 	}
 	if peer.isMeasuring() {
 		peer.traffic.PacketCount++
 	}
 	if packet.Cell != nil && packet.Cell.Layer == 1 {
-		peer.countRootCell(packet.Cell)
+		peer.countRootCell(to, packet.Cell)
 	}
 }
 

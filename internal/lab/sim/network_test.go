@@ -172,10 +172,10 @@ func TestNATAdmitsOnlyReplies(t *testing.T) {
 	assertTimes(t, cores[1], "link up", 1200*millisecond)
 	assertTimes(t, cores[1], "packet", 2050*millisecond)
 
-	mappings := newNAT(0)
-	mappings.recordOutbound(29*second, 5)
-	if !mappings.admits(59*second, 5) || mappings.admits(60*second, 5) {
-		t.Error("a mapping made at 29 s does not expire at 60 s")
+	mappings := flowTable{timeout: natTimeout}
+	mappings.recordFlow(29*second, 5)
+	if !mappings.hasFlow(58*second, 5) || mappings.hasFlow(59*second, 5) {
+		t.Error("a mapping made at 29 s does not expire at 59 s")
 	}
 }
 
