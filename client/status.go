@@ -18,6 +18,8 @@ type Status struct {
 	// Index is the node's position in the roster.
 	Index   uint32 `json:"index"`
 	IsRelay bool   `json:"relay"`
+	// IsOutboundRelay: the relay has no published address.
+	IsOutboundRelay bool `json:"outbound_relay"`
 	// IsStandby: the operator has demoted this relay, and promotes it again once it has been present for long enough.
 	IsStandby    bool   `json:"standby"`
 	MemberCount  int    `json:"member_count"`

@@ -73,7 +73,7 @@ func checkOtherExternalPort(t *testing.T, router *router, invitation string) {
 
 func checkOtherInternalPort(t *testing.T, router *router, invitation string) {
 	router.setForwarding(7400, privateIP+":9000", "tcp", "udp")
-	checkContains(t, router.desk.run("treecast", "join", invitation), "does not relay", "port 7400 to "+privateIP+":7400", "--listen-port", "--relay yes")
+	checkContains(t, router.desk.run("treecast", "join", invitation), "over the connections that it opens", "port 7400 to "+privateIP+":7400", "--listen-port", "--relay yes")
 	router.desk.run("treecast", "join", "--relay", "yes", "--listen-port", "9000", invitation)
 	router.startRelay()
 }

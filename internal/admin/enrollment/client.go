@@ -56,7 +56,7 @@ func NewClient(service Service, member keys.MemberPrivate) (*Client, error) {
 	client.httpClient = &http.Client{
 		Timeout:       RequestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport:     &http.Transport{DialTLSContext: client.dial, DisableKeepAlives: true},
+		Transport:     &http.Transport{DialTLSContext: client.dial, DisableKeepAlives: true, ExpectContinueTimeout: RequestTimeout},
 	}
 	return client, nil
 }
@@ -110,9 +110,16 @@ func (client *Client) FetchRoster(ctx context.Context) (*roster.Roster, error) {
 }
 
 func (client *Client) post(ctx context.Context, path string, body []byte, maxResponseSize int64) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+client.service.Address+path, bytes.NewReader(body))
+	return client.postStream(ctx, path, bytes.NewReader(body), maxResponseSize)
+}
+
+func (client *Client) postStream(ctx context.Context, path string, body io.Reader, maxResponseSize int64) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+client.service.Address+path, body)
 	if err != nil {
 		return nil, err
+	}
+	if path == PathOutbound {
+		request.Header.Set("Expect", "100-continue") // The service may refuse the upload, or queue it.
 	}
 	response, err := client.httpClient.Do(request)
 	if hostErr, ok := errors.AsType[hostError](err); ok {

@@ -69,9 +69,11 @@ type RelayOffer struct {
 // JoinResponse says how the desk will be listed.
 type JoinResponse struct {
 	Name string `json:"name"`
-	// RelayAddress is the zero value, and NonRelayReason is set, unless it relays.
+	// RelayAddress is the zero value, and NonRelayReason is set, unless it is a public relay.
 	RelayAddress   netip.AddrPort `json:"relay_address"`
 	NonRelayReason string         `json:"non_relay_reason,omitempty"`
+	// MayBeOutbound: that reason does not rule out Client.RequestOutboundRole.
+	MayBeOutbound bool `json:"may_be_outbound,omitempty"`
 	// UploadMbitsPerSecond is 0 unless it was measured.
 	UploadMbitsPerSecond float64 `json:"upload_mbit_s,omitempty"`
 }

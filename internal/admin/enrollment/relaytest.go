@@ -155,7 +155,7 @@ func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (fl
 	case err != nil:
 		return 0, UploadError{Reason: fmt.Sprintf("%s did not complete the upload test; a relay needs %d Mbit/s", address, MinRelayMbitsPerSecond)}
 	case rate < MinRelayMbitsPerSecond:
-		return 0, UploadError{Reason: fmt.Sprintf("the upload is %.1f Mbit/s; a relay needs %d", rate, MinRelayMbitsPerSecond)}
+		return 0, newSlowUploadError(rate)
 	case isEchoing(address, token, datagram.MaxSize):
 		return rate, nil
 	case isEchoing(address, token, len(token)):
@@ -181,7 +181,7 @@ func measureUpload(connection net.Conn, token Secret, roundTrip time.Duration) (
 		if size, err = io.ReadFull(connection, block); blockIndex == 0 && size < minUploadSize {
 			return 0, errors.Join(errNoUpload, err)
 		}
-		mbitsPerSecond = 8 * uploadBlockSize / 1e6 / max(time.Since(start), time.Millisecond).Seconds()
+		mbitsPerSecond = computeRate(uploadBlockSize, time.Since(start))
 	}
 	return mbitsPerSecond, err
 }

@@ -23,6 +23,7 @@ type relayTester func(ctx context.Context, address netip.AddrPort, token enrollm
 var (
 	errRelayBarred  = errors.New("the operator does not admit it as a relay")
 	errKeptRole     = errors.New(enrollment.KeptRoleReason)
+	errRoleUnknown  = errors.New("the operator's restored records do not show whether it has relayed; to relay, join with --relay yes")
 	errAddressTaken = errors.New("another relay has the address")
 	errKeyRefused   = enrollment.NewRefusal("the operator has revoked or replaced this desk's key; ask for a new invitation")
 )
@@ -46,7 +47,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 	case desk.IsRelayBarred:
 		reason = errRelayBarred
 	case offer.IsDefault && desk.IsRoleUnknown:
-		reason = errors.New("the operator's restored records do not show whether it has relayed; to relay, join with --relay yes")
+		reason = errRoleUnknown
 	case offer.IsDefault && desk.Entry != nil && !desk.Entry.Address.IsValid():
 		reason = errKeptRole
 	case !isReachableLike(source, directory):
@@ -76,9 +77,10 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 				return enrollment.NewRefusal(enrollment.RelayRefusalPrefix+"%v. The invitation is still valid", reason)
 			}
 			response.RelayAddress, response.NonRelayReason = netip.AddrPort{}, reason.Error()
+			response.MayBeOutbound = request.Relay != nil && mayBeOutbound(reason)
 		}
 		registry.JoinCount++
-		desk.IsRedeemed, desk.Joined = true, &Entry{request.Keys, response.RelayAddress}
+		desk.IsRedeemed, desk.Joined = true, &Entry{Keys: request.Keys, Address: response.RelayAddress}
 		return errors.Join(registry.claimEntry(desk, *desk.Joined), registry.putDesk(desk))
 	})
 	return response, err
@@ -88,7 +90,7 @@ func (operator *Operator) join(ctx context.Context, request enrollment.JoinReque
 func (operator *Operator) findRunningRelay(ctx context.Context, desk *Desk, address netip.AddrPort) (netip.AddrPort, error) {
 	portErr := errors.New("its port is in use; stop the program that has it, which may be this desk's node, or choose another with --port")
 	newest, _ := operator.findNewestRoster() // The publisher reports an error.
-	if newest == nil || !desk.IsRelay() || address.Port() != desk.Entry.Address.Port() {
+	if newest == nil || !desk.IsPublicRelay() || address.Port() != desk.Entry.Address.Port() {
 		return netip.AddrPort{}, portErr
 	}
 	if transport.CallRelayAt(ctx, newest, desk.Index, address, func(*tls.Conn) error { return nil }) != nil {
@@ -194,10 +196,10 @@ func (operator *Operator) checkIn(identity keys.IdentityPublic) (desk *Desk, err
 		if desk.IsInvitationUnconfirmed {
 			return errUnchanged
 		}
-		if desk.IsRelay() && !desk.Joined.Address.IsValid() && registry.Serial != 0 {
-			// No roster could be signed with fewer relays, so the desk keeps its entry for now.
+		if desk.IsPublicRelay() && !desk.Joined.Address.IsValid() && registry.Serial != 0 {
+			// No roster could be signed with fewer public relays, so the desk keeps its entry for now.
 			members, err := registry.listMembers()
-			if _, relayCount := countMembers(members); err != nil || relayCount <= roster.MinRelayCount {
+			if err != nil || countPublicRelays(members) <= roster.MinRelayCount {
 				return cmp.Or(err, errUnchanged)
 			}
 		}

@@ -42,7 +42,7 @@ func BenchmarkLargeNetwork(b *testing.B) {
 		desks, err := registry.listDesks()
 		for index, desk := range desks {
 			if !desk.isDirectory() {
-				desk.Entry = &Entry{enrollment.MemberKeys{Identity: drawSeed()}, netip.AddrPortFrom(testDeskIP, uint16(index+1))}
+				desk.Entry = &Entry{Keys: enrollment.MemberKeys{Identity: drawSeed()}, Address: netip.AddrPortFrom(testDeskIP, uint16(index+1))}
 				desk.Index, registry.MemberCount = roster.Index(registry.MemberCount), registry.MemberCount+1
 				err = errors.Join(err, registry.claimEntry(desk, *desk.Entry), registry.putDesk(desk))
 			}

@@ -92,10 +92,12 @@ type Desk struct {
 	IsContested bool `json:"contested,omitempty"`
 }
 
-// Entry is a desk's public keys and, if it is a relay, its verified address.
+// Entry is a desk's public keys and, if it is a public relay, its verified address.
 type Entry struct {
 	Keys    enrollment.MemberKeys `json:"keys"`
 	Address netip.AddrPort        `json:"address,omitzero"`
+	// IsOutbound marks a relay without an address.
+	IsOutbound bool `json:"outbound,omitempty"`
 }
 
 // State is a desk's stage.
@@ -168,7 +170,12 @@ func (desk *Desk) cancelInvitations() {
 func (desk *Desk) isMember() bool { return desk.Entry != nil && !desk.IsRevoked }
 
 // IsRelay reports whether rosters list the desk as a relay or a standby.
-func (desk *Desk) IsRelay() bool { return desk.isMember() && desk.Entry.Address.IsValid() }
+func (desk *Desk) IsRelay() bool {
+	return desk.IsPublicRelay() || desk.isMember() && desk.Entry.IsOutbound
+}
+
+// IsPublicRelay is IsRelay for the relays with an address.
+func (desk *Desk) IsPublicRelay() bool { return desk.isMember() && desk.Entry.Address.IsValid() }
 
 func (desk *Desk) isDirectory() bool { return desk.Name == directoryName }
 
@@ -278,7 +285,7 @@ func (operator *Operator) Revoke(names []string) error {
 			if desk.isDirectory() {
 				return errors.New("the directory node cannot be revoked; replace its key with \"treecast operator rotate directory\"")
 			}
-			revoked, revokesRelay = append(revoked, desk), revokesRelay || desk.IsRelay()
+			revoked, revokesRelay = append(revoked, desk), revokesRelay || desk.IsPublicRelay()
 			registry.recordRevocation(desk)
 			desk.IsRevoked, desk.WasRevoked, desk.IsNewlyRevoked, desk.IsUnconfirmed = true, true, true, false
 			desk.cancelInvitations()
@@ -292,7 +299,7 @@ func (operator *Operator) Revoke(names []string) error {
 		}
 		registry.recordUnconfirmedInvitations(desks)
 		doubt = operator.checkRevocationIsComplete(registry.Network, revoked, desks)
-		_, relayCount := countMembers(registry.convertDesks(desks))
+		relayCount := countPublicRelays(registry.convertDesks(desks))
 		if revokesRelay && registry.Serial != 0 && relayCount < roster.MinRelayCount {
 			return fmt.Errorf("that would leave %d relays, and a network needs %d; admit another relay first",
 				relayCount, roster.MinRelayCount)
@@ -367,7 +374,7 @@ func (operator *Operator) replaceDirectoryKey(registry *registry) error {
 	if err != nil {
 		return err
 	}
-	return registry.activateEntry(directory, Entry{enrollment.MemberKeys(member.Public()), registry.Addresses.Directory})
+	return registry.activateEntry(directory, Entry{Keys: enrollment.MemberKeys(member.Public()), Address: registry.Addresses.Directory})
 }
 
 // IsDirectoryName reports whether name is the directory node's.

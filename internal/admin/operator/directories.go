@@ -290,7 +290,7 @@ func (operator *Operator) AssessDirectoryLoss(stopping []string) (loss Directory
 			case desk.Entry == nil || !isDirectory:
 			case slices.ContainsFunc(stopping, func(name string) bool { return foldName(name) == foldName(desk.Name) }):
 				loss.Names = append(loss.Names, desk.Name)
-			case isLive[desk.Index] && desk.IsRelay():
+			case isLive[desk.Index] && desk.IsPublicRelay():
 				loss.RemainingCount++
 			}
 		}

@@ -35,7 +35,7 @@ func (invitee Invitee) applyTo(desk *Desk) bool {
 	}
 	desk.IsRelayBarred = invitee.IsRelayBarred || desk.IsRelayBarred && !invitee.IsRelayAllowed
 	if desk.IsRelayBarred && desk.Joined != nil {
-		desk.Joined.Address = netip.AddrPort{}
+		desk.Joined.Address, desk.Joined.IsOutbound = netip.AddrPort{}, false
 	}
 	return desk.Email != before.Email || desk.Domain != before.Domain || desk.IsRelayBarred != before.IsRelayBarred ||
 		before.AdoptedDomain != nil && desk.getDomain() != *before.AdoptedDomain

@@ -30,26 +30,33 @@ func (server *server) newJoinHandler() http.Handler {
 		enrollment.PathJoin: server.serveJoin, enrollment.PathCheckIn: server.serveCheckIn, enrollment.PathRoster: server.serveRoster,
 		enrollment.PathOffer: server.serveOffer, enrollment.PathName: server.serveName, enrollment.PathMove: server.serveMove,
 	} {
-		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
-			var body []byte
-			identity, err := enrollment.GetClientIdentity(request.TLS)
-			if err == nil && path != enrollment.PathJoin {
-				err = server.checkMayAnswer(request.Context(), identity)
-			}
-			if err == nil {
-				body, err = serve(request, identity)
-			}
-			if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); isRefusal {
-				body, _ = json.Marshal(refusal)
-				writer.WriteHeader(http.StatusForbidden)
-			} else if err != nil {
-				server.Logger.Warn("a join request failed", "error", err)
-				writer.WriteHeader(http.StatusServiceUnavailable)
-			}
-			_, _ = writer.Write(body)
-		})
+		mux.Handle("POST "+path, server.newEndpoint(enrollment.MaxMessageSize, func(_ http.ResponseWriter, request *http.Request, identity keys.IdentityPublic) ([]byte, error) {
+			return serve(request, identity)
+		}))
 	}
-	return http.MaxBytesHandler(mux, enrollment.MaxMessageSize)
+	mux.Handle("POST "+enrollment.PathOutbound, server.newEndpoint(enrollment.MaxUploadSize, server.serveOutbound))
+	return mux
+}
+
+func (server *server) newEndpoint(maxBodySize int64, serve func(http.ResponseWriter, *http.Request, keys.IdentityPublic) ([]byte, error)) http.Handler {
+	return http.MaxBytesHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var body []byte
+		identity, err := enrollment.GetClientIdentity(request.TLS)
+		if err == nil && request.URL.Path != enrollment.PathJoin {
+			err = server.checkMayAnswer(request.Context(), identity)
+		}
+		if err == nil {
+			body, err = serve(writer, request, identity)
+		}
+		if refusal, isRefusal := errors.AsType[*enrollment.Refusal](err); isRefusal {
+			body, _ = json.Marshal(refusal)
+			writer.WriteHeader(http.StatusForbidden)
+		} else if err != nil {
+			server.Logger.Warn("a join request failed", "error", err)
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = writer.Write(body)
+	}), maxBodySize)
 }
 
 // checkMayAnswer keeps an outdated registry from admitting a desk, assigning another member's index
@@ -153,7 +160,7 @@ func (server *server) serveCheckIn(_ *http.Request, identity keys.IdentityPublic
 	case caller.Joined != nil && caller.Joined.Keys.Identity == identity:
 		response.Reason = fmt.Sprintf("the network needs %d relays, so this desk stays one with its old key until another has joined", roster.MinRelayCount)
 	case state.newest == nil && state.obstacle != nil:
-		response.Reason = fmt.Sprintf("the network starts once %d desks that can relay have joined and run their nodes", roster.MinRelayCount-1)
+		response.Reason = fmt.Sprintf("the network starts once %d desks that can relay at an open port have joined and run their nodes", roster.MinRelayCount-1)
 	case state.obstacle != nil:
 		response.Reason = "the operator's roster updates are held up; the operator's status says why"
 	case state.isPending(response.NetworkTime, server.ActivationDelay):

@@ -66,7 +66,11 @@ func (desk *Desk) getDomain() roster.Domain {
 	if desk.AdoptedDomain != nil {
 		return *desk.AdoptedDomain
 	}
-	return roster.Domain(crc32.ChecksumIEEE([]byte(desk.DescribeDomain())))
+	name := desk.DescribeDomain()
+	if name == "" && desk.Entry != nil && desk.Entry.IsOutbound {
+		name = fmt.Sprint("member ", desk.Index) // A hash of its subnet would publish that.
+	}
+	return roster.Domain(crc32.ChecksumIEEE([]byte(name)))
 }
 
 // DescribeDomain returns the normalized name of the desk's failure domain. It is empty if the desk has neither a Domain nor an address.
@@ -74,7 +78,7 @@ func (desk *Desk) DescribeDomain() string {
 	if desk.AdoptedDomain != nil {
 		return fmt.Sprintf("recovered %d", *desk.AdoptedDomain)
 	}
-	if name := normalizeName(desk.Domain); len(name) > 0 || desk.Entry == nil {
+	if name := normalizeName(desk.Domain); len(name) > 0 || desk.Entry == nil || desk.Entry.IsOutbound {
 		return string(name)
 	}
 	ip, bitCount := desk.Entry.Address.Addr(), ipv6DomainBits
@@ -102,6 +106,15 @@ func countMembers(members []roster.Member) (activeCount, relayCount int) {
 	return activeCount, relayCount
 }
 
+func countPublicRelays(members []roster.Member) (count int) {
+	for _, member := range members {
+		if member.IsPublicRelay() {
+			count++
+		}
+	}
+	return count
+}
+
 // publish signs a roster if the registry differs from the network's newest, and
 // writes it to the directory node's roster_file once listChanges has succeeded. Otherwise it returns errUnchanged.
 // An activationDelay of 0 selects the default for the network's size.
@@ -124,7 +137,7 @@ func (operator *Operator) publish(now time.Time, activationDelay time.Duration, 
 		registry.recordUnconfirmedInvitations(desks)
 		members := registry.convertDesks(desks)
 		activeCount, relayCount := countMembers(members)
-		if err := registry.checkCanSign(relayCount); err != nil {
+		if err := registry.checkCanSign(countPublicRelays(members)); err != nil {
 			return err
 		}
 		examinedRevision := operator.examinedRevision.Load()
@@ -243,13 +256,13 @@ func (registry *registry) markRevocationsPublished(desks []*Desk) (err error) {
 	return err
 }
 
-// checkCanSign returns why no roster with relayCount relays can be signed, or nil.
+// checkCanSign returns why no roster with relayCount public relays can be signed, or nil.
 func (network Network) checkCanSign(relayCount int) error {
 	switch {
 	case network.Serial >= network.Delegation.MaxSerial, network.IsRangeShared:
 		return errKeyRetired
 	case relayCount < roster.MinRelayCount:
-		return fmt.Errorf("the network needs %d relays and has %d; more desks must join as relays and start their nodes", roster.MinRelayCount, relayCount)
+		return fmt.Errorf("the network needs %d relays and has %d; more desks must join as relays with an open port and start their nodes", roster.MinRelayCount, relayCount)
 	}
 	return nil
 }

@@ -390,8 +390,7 @@ func (registry *registry) adoptDesk(desk *Desk, joined *Entry, newest *roster.Ro
 // describeMembers takes all desks.
 func (recovery *Recovery) describeMembers(registry *registry, desks []*Desk) {
 	recovery.UnnamedCount, recovery.UnnamedRevocations = CountUnnamedMembers(desks), listUnnamedRevocations(desks)
-	_, relayCount := countMembers(registry.convertDesks(desks))
-	recovery.LacksRelays = relayCount < roster.MinRelayCount
+	recovery.LacksRelays = countPublicRelays(registry.convertDesks(desks)) < roster.MinRelayCount
 }
 
 // addRecoveredDesk gives index to the desk that had joined with its key before the
@@ -431,9 +430,9 @@ func (registry *registry) adoptEntry(desk *Desk, member roster.Member) error {
 	desk.IsUnconfirmed = desk.IsUnconfirmed && desk.IsRevoked && hasSameKey
 	// A revoked entry has no address, so it does not show whether the desk has relayed.
 	desk.IsRoleUnknown = member.IsRevoked && (desk.IsRoleUnknown || !hasSameKey)
-	listed, earlierAddress := Entry{enrollment.MemberKeys(member.Keys), member.Address}, desk.Entry.Address
+	listed, earlier := Entry{enrollment.MemberKeys(member.Keys), member.Address, member.CanRelay() && !member.IsListening()}, desk.Entry
 	if desk.Entry = new(listed); member.IsRevoked && hasSameKey {
-		desk.Entry.Address = earlierAddress
+		desk.Entry.Address, desk.Entry.IsOutbound = earlier.Address, earlier.IsOutbound
 	}
 	if desk.IsStandby = member.IsStandby; member.CanRelay() && member.Domain != desk.getDomain() {
 		desk.AdoptedDomain = &member.Domain

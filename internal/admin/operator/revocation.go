@@ -48,8 +48,7 @@ func (operator *Operator) CheckRevocation(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_, relayCount := countMembers(members)
-		return registry.checkCanSign(relayCount)
+		return registry.checkCanSign(countPublicRelays(members))
 	})
 	if err != nil || !mayBeListed {
 		return err

@@ -157,8 +157,8 @@ type Status struct {
 	Directory    directory.Status
 	Download     DownloadStatus
 
-	Self    roster.Index
-	IsRelay bool
+	Self                     roster.Index
+	IsRelay, IsOutboundRelay bool
 	// IsStandby is that of roster.Member.
 	IsStandby bool
 	// Survey is the latest of a node with Config.SurveyInterval, or nil.

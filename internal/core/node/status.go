@@ -44,7 +44,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	_, isRelay := node.roster.RelayRank(node.self)
 	status := Status{
 		IsReady: node.isReady(), IsCatchingUp: node.isCatchingUp() || node.gossip.LacksOffered(now) || !node.prober.HasMajority() || !node.completeness.isComplete(now),
-		Self: node.self, IsRelay: isRelay, MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
+		Self: node.self, IsRelay: isRelay, IsOutboundRelay: node.roster.IsOutboundRelay(node.self), MemberCount: node.roster.ActiveCount(), RosterSerial: node.roster.Serial,
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(),

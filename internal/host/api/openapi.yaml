@@ -819,6 +819,7 @@ components:
         index: {type: integer, description: The desk's position in the roster.}
         relay: {type: boolean}
         standby: {type: boolean, description: The operator has demoted this relay for its uptime or delay.}
+        outbound_relay: {type: boolean, description: The relay has no published address.}
         member_count: {type: integer}
         roster_serial: {type: integer, description: That of the roster in force.}
         network_time: {type: string, format: date-time, description: The time that the nodes agree on.}

@@ -57,6 +57,7 @@ func convertStatus(status Status) client.Status {
 		Index:                uint32(status.Self),
 		IsRelay:              status.IsRelay,
 		IsStandby:            status.IsStandby,
+		IsOutboundRelay:      status.IsOutboundRelay,
 		MemberCount:          status.MemberCount,
 		RosterSerial:         status.RosterSerial,
 		NetworkTime:          convertTime(status.Time.Network),

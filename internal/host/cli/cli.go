@@ -43,6 +43,7 @@ type commandLine struct {
 	Devnet   devnetCommand   `cmd:"" help:"Run a network of node processes on loopback."`
 	Join     joinCommand     `cmd:"" help:"Join a network with an invitation from its operator."`
 	Node     nodeCommand     `cmd:"" help:"Run one node."`
+	Relay    relayCommand    `cmd:"" help:"Make a desk that does not relay an outbound relay, which needs no open port and no new invitation."`
 	Inbox    inboxCommand    `cmd:"" help:"Open the node's web inbox in a browser."`
 	Send     sendCommand     `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: pending or unknown; other: refused."`
 	Reply    replyCommand    `cmd:"" help:"Send an encrypted question to the sender of a tip."`

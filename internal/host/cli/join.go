@@ -14,7 +14,7 @@ import (
 
 type joinCommand struct {
 	ConfigFlag
-	Relay      *desk.RelayMode `enum:"auto,yes,no" help:"Whether to relay for others, which publishes this host's IP address to all members. auto: if the operator can reach this host and its upload suffices; yes: fail otherwise; no: never. Default: auto, or no for a member that does not relay."`
+	Relay      *desk.RelayMode `enum:"auto,yes,outbound,no" help:"Whether to relay for others if the upload suffices. yes: at an open port, which publishes this host's IP address to all members, or else fail; outbound: without either; auto: yes if the operator can reach this host, and otherwise outbound; no: never. Default: auto, or a member's present role."`
 	Address    netip.Addr      `placeholder:"IP" help:"The local address at which to relay, if this host has several."`
 	Port       uint16          `placeholder:"P" help:"The TCP and UDP port at which others reach a relay. The local API of a new desk takes the next one. Default: 7400."`
 	ListenPort uint16          `placeholder:"P" help:"The port of this host to which a router forwards --port. Default: the same, or else 7400."`
@@ -31,7 +31,7 @@ func (command *joinCommand) Run() error {
 	} else {
 		fmt.Fprintln(os.Stderr, "If this host is reachable, a new desk relays for others, "+
 			"which publishes its IP address to all members.\n"+
-			"To keep the address out of the member list, join with --relay no.")
+			"To keep the address out of the member list, join with --relay outbound, or with --relay no to not relay.")
 	}
 	invitation, err := command.readInvitation()
 	if err != nil {
@@ -52,12 +52,14 @@ func (command *joinCommand) Run() error {
 			fmt.Printf("To prevent that, first repeat the join with the same "+
 				"invitation:\n  treecast join --relay no%s\n", command.formatFlag())
 		}
-	} else {
+	} else if !result.IsOutboundRelay {
 		fmt.Printf("This desk sends and reads, but does not relay for others: %s.\n", result.NonRelayReason)
-		if enrollment.IsUnreachableReason(result.NonRelayReason) && !result.IsRejoin {
-			fmt.Printf("To relay, open the port, and repeat the join with the same invitation "+
-				"before you start the node:\n  treecast join --relay yes%s\n", command.formatFlag())
-		}
+	} else if fmt.Println(outboundRelayNotice); result.NonRelayReason != "" {
+		fmt.Printf("It is no public relay: %s.\n", result.NonRelayReason)
+	}
+	if enrollment.IsUnreachableReason(result.NonRelayReason) && !result.IsRejoin {
+		fmt.Printf("To be a public relay, open the port, and repeat the join with the same invitation "+
+			"before you start the node:\n  treecast join --relay yes%s\n", command.formatFlag())
 	}
 	if result.IsRejoin && command.Download != nil {
 		fmt.Println("If the node runs, restart it to apply the download budget.")

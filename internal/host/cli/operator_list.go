@@ -117,7 +117,10 @@ func (command *listCommand) selectDesks(desks []*operator.Desk, survey operator.
 			desk.Index = &record.Index
 		}
 		if desk.IsRelay {
-			desk.Address, desk.RelayReport = record.Entry.Address.String(), survey.Reports[record.Index]
+			desk.RelayReport = survey.Reports[record.Index]
+		}
+		if record.IsPublicRelay() {
+			desk.Address = record.Entry.Address.String()
 		}
 		if !command.matchesFilters(desk) {
 			continue

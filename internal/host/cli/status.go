@@ -79,7 +79,9 @@ func printStatus(status client.Status) {
 		health = "catching up, and refuses broadcasts as busy until it has"
 	}
 	role := "a member that does not relay"
-	if status.IsRelay {
+	if status.IsOutboundRelay {
+		role = "an outbound relay"
+	} else if status.IsRelay {
 		role = "a relay"
 	} else if status.IsStandby {
 		role = "a relay on standby, because it was offline, behind or distant, or is often so"

@@ -49,7 +49,7 @@ type Node struct {
 	// key listed, or a roster that gossip cannot bring. It refuses a signing key that ends below JoinMinSerial.
 	JoinAddress   string
 	JoinMinSerial uint64
-	// JoinRelay, "yes" or "no", and JoinPort record the last join as the defaults of the next.
+	// JoinRelay, "yes", "outbound" or "no", and JoinPort record the last join as the defaults of the next.
 	// Their zero values mean unknown.
 	JoinRelay string
 	JoinPort  uint16
@@ -128,8 +128,8 @@ func (node Node) Validate() error {
 		return errors.New("api_address has port 0; clients need a fixed port")
 	case len(node.APIToken) < MinAPITokenSize || strings.ContainsFunc(node.APIToken, isOutsideVisibleASCII):
 		return fmt.Errorf("api_token must be at least %d visible ASCII characters, without spaces", MinAPITokenSize)
-	case node.JoinRelay != "" && node.JoinRelay != "yes" && node.JoinRelay != "no":
-		return fmt.Errorf(`join_relay is %q; expected "yes" or "no"`, node.JoinRelay)
+	case node.JoinRelay != "" && node.JoinRelay != "yes" && node.JoinRelay != "outbound" && node.JoinRelay != "no":
+		return fmt.Errorf(`join_relay is %q; expected "yes", "outbound" or "no"`, node.JoinRelay)
 	case node.PortMappingGateway.IsValid() && (!node.PortMappingGateway.Is4() || !node.PortMappingGateway.IsPrivate() || node.JoinPort == 0):
 		return fmt.Errorf("port_mapping_gateway is %s and join_port is %d; expected a private IPv4 address and the relay's port",
 			node.PortMappingGateway, node.JoinPort)
@@ -144,7 +144,7 @@ func (node Node) Validate() error {
 	case node.DownloadMbitsPerSecond == 0:
 	case !(node.DownloadMbitsPerSecond >= MinDownloadMbitsPerSecond && node.DownloadMbitsPerSecond <= maxDownloadMbitsPerSecond):
 		return fmt.Errorf("download_mbit_s is %v; expected %v to %v, or 0 for no budget", node.DownloadMbitsPerSecond, MinDownloadMbitsPerSecond, maxDownloadMbitsPerSecond)
-	case node.JoinRelay == "yes":
+	case node.JoinRelay == "yes" || node.JoinRelay == "outbound":
 		return errors.New("download_mbit_s is set for a relay, which must store every tip; remove it, or join with --relay no")
 	}
 	return nil

@@ -48,14 +48,19 @@ type RelayMode string
 // The relay modes.
 const (
 	// RelayDefault is RelayAuto for a new desk, because the fault bound applies to the relays,
-	// and colluders always volunteer. Any other desk keeps its role: it is RelayYes for
-	// a relay, and otherwise RelayNo, so that a new key does not publish an address.
+	// and colluders always volunteer. Any other desk keeps its role,
+	// so that a new key does not publish an address.
 	RelayDefault RelayMode = ""
-	// RelayAuto relays if the test passes.
+	// RelayAuto makes a public relay if that test passes, and otherwise an outbound one if the upload suffices.
 	RelayAuto RelayMode = "auto"
-	RelayYes  RelayMode = "yes"
-	RelayNo   RelayMode = "no"
+	// RelayYes makes a public relay, and RelayOutbound an outbound one.
+	RelayYes      RelayMode = "yes"
+	RelayOutbound RelayMode = "outbound"
+	RelayNo       RelayMode = "no"
 )
+
+// offersPort reports whether the desk may become a public relay.
+func (mode RelayMode) offersPort() bool { return mode != RelayNo && mode != RelayOutbound }
 
 // JoinOptions are the choices of a joining desk.
 type JoinOptions struct {
@@ -89,6 +94,8 @@ type JoinResult struct {
 	enrollment.JoinResponse
 	// IsRejoin: the desk had a configuration, and keeps its data.
 	IsRejoin bool
+	// IsOutboundRelay: NonRelayReason, if there is one, says only why the desk is no public relay.
+	IsOutboundRelay bool
 }
 
 // GetPendingKeyFile returns the path of the key that is not in force yet.
@@ -170,31 +177,34 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err != nil {
 		return JoinResult{}, err
 	}
+	result := JoinResult{JoinResponse: response, IsRejoin: isRejoin}
+	if err := options.addOutboundRole(ctx, invitation, keyFile, &result); err != nil {
+		return JoinResult{}, err
+	}
 	settings.JoinAddress, settings.JoinMinSerial = invitation.Address, invitation.MinSerial
 	settings.JoinRelay, settings.PortMappingGateway = string(RelayNo), netip.Addr{}
 	if response.RelayAddress.IsValid() {
 		settings.JoinRelay, settings.JoinPort = string(RelayYes), response.RelayAddress.Port()
 		settings.ListenAddress, settings.PortMappingGateway = options.listenAddress, options.gateway
+	} else if result.IsOutboundRelay {
+		settings.JoinRelay = string(RelayOutbound)
 	}
-	if measured := response.UploadMbitsPerSecond; measured > 0 && !isRejoin {
-		settings.UploadMbitsPerSecond = min(
-			max(math.Floor(usableUploadShare*measured), enrollment.MinRelayMbitsPerSecond),
-			maxUploadMbitsPerSecond,
-		)
+	if measured := result.UploadMbitsPerSecond; measured > 0 && !isRejoin {
+		settings.UploadMbitsPerSecond = getUsableUpload(measured)
 	}
 	if err := SaveSettings(options.ConfigFile, settings); err != nil {
 		return JoinResult{}, err
 	}
 	_ = os.Remove(options.gatewayFile)
 	if options.Relay == RelayNo && settings.DownloadMbitsPerSecond != 0 {
-		response.NonRelayReason = "it has a download budget"
+		result.NonRelayReason = "it has a download budget"
 	} else if options.isRelayDefault && options.Relay == RelayNo && keyFile != GetPendingKeyFile(resolved) {
-		response.NonRelayReason = enrollment.KeptRoleReason
+		result.NonRelayReason = enrollment.KeptRoleReason
 	}
 	if keyFile == GetPendingKeyFile(resolved) {
-		return JoinResult{response, isRejoin}, os.Remove(draftFile)
+		return result, os.Remove(draftFile)
 	}
-	return JoinResult{response, isRejoin}, replacePendingKey(resolved, keyFile)
+	return result, replacePendingKey(resolved, keyFile)
 }
 
 // applyDownloadBudget checks the budget before the invitation is used, and keeps a desk with one from relaying.
@@ -205,7 +215,7 @@ func (options *JoinOptions) applyDownloadBudget(settings *config.Node) error {
 	if settings.DownloadMbitsPerSecond == 0 {
 		return nil
 	}
-	if options.Relay != RelayYes {
+	if options.Relay != RelayYes && options.Relay != RelayOutbound {
 		options.Relay = RelayNo
 	}
 	settings.JoinRelay = string(options.Relay)
@@ -229,7 +239,7 @@ func (options *JoinOptions) applySettings(settings config.Node, isRejoin bool) e
 	}
 	options.Port = cmp.Or(options.Port, options.apiPort-1)
 	switch {
-	case options.Relay == RelayNo:
+	case !options.Relay.offersPort():
 	case options.Port == options.apiPort:
 		return fmt.Errorf("port is %d, which this desk's api_address has; choose another with --port", options.Port)
 	case options.ListenPort == options.apiPort:
@@ -251,7 +261,7 @@ func (options *JoinOptions) redeemInvitation(
 		// The second release had one draft for all invitations. A used invitation accepts only the key that has used it.
 		earlierFiles = append(earlierFiles, settings.KeyFile+draftInfix)
 	}
-	if hasRefusalPrefix(err, "") && options.Relay == RelayNo || isUsed && !options.isRelayDefault {
+	if hasRefusalPrefix(err, "") && !options.Relay.offersPort() || isUsed && !options.isRelayDefault {
 		// Until its node has run, a desk may repeat its join with the pending key, and so change its role.
 		earlierFiles = append(earlierFiles, GetPendingKeyFile(settings))
 	}
@@ -290,13 +300,15 @@ func (options *JoinOptions) explainRelayError(err error) error {
 func (options *JoinOptions) keepRole(settings config.Node) {
 	listed, _ := findListedMember(settings, mapStoredRosters(settings))
 	listedMode := RelayNo
-	if listed.CanRelay() {
+	if listed.IsListening() {
 		listedMode = RelayYes
+	} else if listed.CanRelay() {
+		listedMode = RelayOutbound
 	}
 	options.Relay = cmp.Or(options.Relay, RelayMode(settings.JoinRelay), listedMode)
 	options.listedPort = listed.Address.Port()
 	options.Port = cmp.Or(options.Port, settings.JoinPort, options.listedPort)
-	if ip := listed.Address.Addr(); listed.CanRelay() && !options.Address.IsValid() && transport.IsLocalIP(ip) {
+	if ip := listed.Address.Addr(); listed.IsListening() && !options.Address.IsValid() && transport.IsLocalIP(ip) {
 		options.Address = ip
 	}
 }

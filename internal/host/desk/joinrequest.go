@@ -30,7 +30,7 @@ func (options *JoinOptions) requestJoin(ctx context.Context, invitation enrollme
 	if err != nil {
 		return enrollment.JoinResponse{}, err
 	}
-	service.Source = enrollment.Source{IP: options.Address, IsRelay: options.Relay != RelayNo}
+	service.Source = enrollment.Source{IP: options.Address, IsRelay: options.Relay.offersPort()}
 	attemptAt := func(listenAddress netip.AddrPort) joinAttempt {
 		return options.attemptJoin(ctx, service, enrollment.JoinRequest{Secret: invitation.Secret, Keys: enrollment.MemberKeys(member.Public())}, listenAddress)
 	}
