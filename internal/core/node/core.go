@@ -141,6 +141,8 @@ type Actions struct {
 	Closures []outbox.Closure
 	// HasBuiltTrees: the duration of the last Tick depends on whether its trees carry a tip. The driver must not let peers time it.
 	HasBuiltTrees bool
+	// NeedsNewPort: the driver must move the packets to a new ephemeral port, before it sends them.
+	NeedsNewPort bool
 	// NeedsRestart: the driver must stop the node and start it again from its stored state.
 	NeedsRestart bool
 }

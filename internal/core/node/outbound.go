@@ -10,7 +10,7 @@ import (
 	"treecast/internal/format/wire"
 )
 
-// minMappingLossSilence without a probe's reply may be a restart of the router, or a new port of this node.
+// minMappingLossSilence without a probe's reply may be a restart of the router.
 const minMappingLossSilence = 2 * time.Second
 
 // listKeepalivePeers returns the members that send to this node without a request, if it has no address.
@@ -46,6 +46,15 @@ func (node *Node) recordReply(now clock.Local) {
 		node.keepalives.Reset()
 	}
 	node.lastReplyAt = now
+}
+
+// takePortChange reports whether this node should leave the stale mappings of its NAT behind.
+func (node *Node) takePortChange() bool {
+	if !node.prober.TakePortChange(node.now.Local) || node.roster.GetListenAddress(node.self).IsValid() {
+		return false
+	}
+	node.keepalives.Reset()
+	return true
 }
 
 // forwardProbe passes on a probe or a reply between a member and an outbound relay. It reports whether packet was for another node.

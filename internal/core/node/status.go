@@ -97,6 +97,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	warn(status.IsReady && node.isBeyondFaultBound() && node.now.Local.Sub(node.catchUp.startedAt) > 2*maxCatchUpWait, "fault_bound_exceeded",
 		fmt.Sprintf("about %.0f%% of relays do not forward, which is beyond the network's fault bound", 100*(1-status.HopSuccess)))
 	warn(node.prober.IsTooDistant(), "delay_too_high", tooDistantReason)
+	status.Warnings = append(status.Warnings, node.listLinkWarnings(&status)...)
 	warn(status.MemberCount < roster.MinAnonymousMemberCount, "network_too_small",
 		fmt.Sprintf("a network of %d members is too small to hide a sender; that takes at least %d", status.MemberCount, roster.MinAnonymousMemberCount))
 	warn(status.MemberCount >= roster.MinAnonymousMemberCount && node.roster.GetChannelBudget().HasWeakTrees, "network_too_small",

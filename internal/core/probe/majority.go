@@ -13,13 +13,15 @@ const (
 	maxScore          = 16.8
 	// Below doubtScore more probes are scored, so that a real loss shows within seconds.
 	doubtScore = maxScore - 1.4
+	// From dangerScore until the doubt ends, all probes are new draws, so that no unlucky panel causes a loss.
+	dangerScore = maxScore - 5
 )
 
 // majorityTest is a sequential probability ratio test on probe outcomes. It decides
 // readiness, so it changes its verdict slowly. Acceptance also needs a majorityProof.
 type majorityTest struct {
-	score       float64
-	hasMajority bool
+	score                   float64
+	hasMajority, isInDanger bool
 }
 
 // ComputeScore returns the log-likelihood ratio, in nats, of "faultBound of the relays
@@ -35,14 +37,7 @@ func (test *majorityTest) record(score float64) {
 	} else if test.hasMajority && test.score <= majorityLossScore {
 		test.hasMajority = false
 	}
-}
-
-// getConfidence rises from 0 without a majority, or just before its loss, to 1 at maxScore.
-func (test *majorityTest) getConfidence() float64 {
-	if !test.hasMajority {
-		return 0
-	}
-	return (test.score - majorityLossScore) / (maxScore - majorityLossScore)
+	test.isInDanger = test.isInDoubt() && (test.isInDanger || test.score < dangerScore)
 }
 
 func (test *majorityTest) isInDoubt() bool { return test.hasMajority && test.score < doubtScore }

@@ -11,7 +11,7 @@ import (
 )
 
 // Each new peer takes an entry in the NAT table of the desk's router. So most probes go to a panel of earlier random
-// draws, which is replaced slowly. Chance can leave too many silent relays in a panel, and a reserve of flows replaces those.
+// draws, which is replaced slowly. Chance can leave too many silent relays in a panel, so a node without a majority replaces it from a reserve.
 const (
 	// A panel's reachable share is that of the network with a standard error of at most 4.4 points.
 	panelSize = 128
@@ -36,16 +36,16 @@ type panelEntry struct {
 // canHoldAll reports whether every result of drawRelay is uniform among the relays of members.
 func canHoldAll(members *roster.Roster) bool { return members.RelayCount() <= panelSize }
 
-// drawRelay returns a uniformly random relay while isUniform, or while it can afford one without the keptShare of its reserve. Otherwise it returns one of the panel.
-func (held *panel) drawRelay(now clock.Local, members *roster.Roster, random *rand.Rand, isUniform bool, keptShare float64) *panelEntry {
+// drawRelay returns a uniformly random relay if isUniform, or if it can afford the flow. Otherwise it returns one of the panel.
+func (held *panel) drawRelay(now clock.Local, members *roster.Roster, random *rand.Rand, isUniform, mayUseReserve bool) (drawn *panelEntry, isNew bool) {
 	relay := members.Relay(random.IntN(members.RelayCount()))
 	if index := slices.IndexFunc(held.entries, func(entry *panelEntry) bool { return entry.relay == relay }); index >= 0 {
-		return held.entries[index]
+		return held.entries[index], false
 	}
 	if held.isFull() {
 		if !isUniform {
-			if held.spentUntil.Sub(now).Seconds() > (1-keptShare)*flowReserve*flowInterval.Seconds() {
-				return held.entries[random.IntN(panelSize)]
+			if held.spentUntil > now && (!mayUseReserve || held.spentUntil.Sub(now) > flowReserve*flowInterval) {
+				return held.entries[random.IntN(panelSize)], false
 			}
 			// The charge is the most flows of an average relay, because the class of this one must not change its chance.
 			flowCount := 1 + (schedule.GatewayCount-1)*float64(members.OutboundRelayCount())/float64(members.RelayCount())
@@ -59,7 +59,7 @@ func (held *panel) drawRelay(now clock.Local, members *roster.Roster, random *ra
 		entry.preferGateway(entry.gateways[random.IntN(len(entry.gateways))])
 	}
 	held.entries = append(held.entries, entry)
-	return entry
+	return entry, true
 }
 
 func (held *panel) isFull() bool { return len(held.entries) == panelSize }

@@ -92,8 +92,8 @@ func printStatus(status client.Status) {
 		status.OutboundLinkCount, status.InboundLinkCount, 100*status.ReachableShare)
 	fmt.Printf("Relaying: %.0f%% of cells survive a hop; burst size %d; tree rate %d\n", 100*status.HopSuccess, status.BurstSize, status.TreeRate)
 	if status.IsLeftOut {
-		fmt.Println("          Senders avoid this relay, because it was offline or dropped cells. " +
-			"If that lasts, check that its port is open.")
+		fmt.Println("          Senders avoid this relay, because it was offline, or its cells were late or lost. " +
+			"If that lasts, a warning below names the cause.")
 	}
 	fmt.Printf("Load:     %.1f broadcasts/s in the network; %.0f%% of submissions admitted\n",
 		status.BroadcastRate, 100*status.AdmissionProbability)

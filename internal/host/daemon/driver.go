@@ -44,6 +44,7 @@ type network interface {
 	CloseLink(link wire.LinkID)
 	Dial(peer roster.Index)
 	SetRoster(members *roster.Roster)
+	ChangePort()
 }
 
 // driver runs the core and the network under one mutex. One goroutine polls the
@@ -116,6 +117,9 @@ func (driver *driver) applyActions() {
 	if actions.Roster != nil {
 		driver.roster = actions.Roster
 		driver.network.SetRoster(actions.Roster)
+	}
+	if actions.NeedsNewPort {
+		driver.network.ChangePort()
 	}
 	if actions.NeedsRestart {
 		driver.requestRestart()

@@ -92,6 +92,7 @@ func (*recordingNetwork) Flush()                                         {}
 func (calls *recordingNetwork) SendPacket(roster.Index, wire.Packet)     { calls.record("packet") }
 func (calls *recordingNetwork) SendFrame(wire.LinkID, *wire.Frame)       { calls.record("frame") }
 func (calls *recordingNetwork) CloseLink(wire.LinkID)                    { calls.record("close") }
+func (calls *recordingNetwork) ChangePort()                              { calls.record("port") }
 func (calls *recordingNetwork) SetRoster(*roster.Roster)                 { calls.record("roster") }
 func (calls *recordingNetwork) Dial(roster.Index)                        { calls.record("dial") }
 

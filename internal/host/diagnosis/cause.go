@@ -111,7 +111,7 @@ func (observed evidence) describeMissingDatagrams() *node.Warning {
 	if !observed.relayAddress.IsValid() {
 		return newWarning(client.WarningUDPBlocked,
 			"the relays answer by TCP, but UDP is blocked; allow outbound UDP to any port, "+
-				"and its replies, in the firewall")
+				"and its replies, in the firewall, and check that the router's table of UDP flows is not full")
 	}
 	observedIP, count := findMostCommon(observed.results, func(result transport.CheckResult) (netip.Addr, bool) {
 		return result.ObservedIP, result.IsListed

@@ -20,6 +20,7 @@ const (
 	DatagramsResent
 	RepairRequestsSent
 	RootCellsSent
+	PortsChanged
 	PacketsDroppedIncomplete
 	PacketsDroppedEvicted
 	PacketsDroppedMalformed
@@ -51,6 +52,7 @@ var descriptions = [CounterCount][2]string{
 	DatagramsResent:                 {"datagrams_resent", "Datagrams sent again on a repair request."},
 	RepairRequestsSent:              {"repair_requests_sent", "Requests for the missing datagrams of a packet."},
 	RootCellsSent:                   {"root_cells_sent", "Cells sent to the first layer of a tree, cover and path probes included."},
+	PortsChanged:                    {"ports_changed", "Changes of the ephemeral UDP port, after the flows of the old one had failed."},
 	PacketsDroppedIncomplete:        {"packets_dropped_incomplete", "Packets that lost more datagrams than parity and repair made up for."},
 	PacketsDroppedEvicted:           {"packets_dropped_evicted", "Incomplete packets discarded at a reassembly limit."},
 	PacketsDroppedMalformed:         {"packets_dropped_malformed", "Authenticated packets that could not be parsed."},

@@ -42,8 +42,8 @@ type datagramRead struct {
 type packetSocket struct {
 	members *roster.Roster
 	self    roster.Index
-	// isWildcard: the socket is bound to all interfaces.
-	isWildcard bool
+	// localIP is invalid if the socket is bound to all interfaces.
+	localIP netip.Addr
 	// sourceIP is this relay's roster IP if the socket has to select it, and otherwise invalid.
 	sourceIP netip.Addr
 	counters *counters
@@ -60,16 +60,24 @@ type packetSocket struct {
 	returnRoutes     returnRoutes
 }
 
-func newPacketSocket(connection *net.UDPConn, config Config, counters *counters) (*packetSocket, error) {
+// openDatagramSocket takes over connection, unless it fails.
+func openDatagramSocket(connection *net.UDPConn) (datagramReader, *datagramWriter, error) {
 	// Linux caps a buffer at the system's limit, and BSD refuses a larger one.
 	for _, setBuffer := range []func(int) error{connection.SetReadBuffer, connection.SetWriteBuffer} {
 		for size := packetBufferSize; size > maxReadSize && setBuffer(size) != nil; {
 			size /= 2
 		}
 	}
-	socket := &packetSocket{self: config.Self, isWildcard: isWildcard(connection), counters: counters, portProbes: make(chan portProbe, maxPortTestCount)}
+	return splitDatagramSocket(connection)
+}
+
+func newPacketSocket(connection *net.UDPConn, config Config, counters *counters) (*packetSocket, error) {
+	socket := &packetSocket{self: config.Self, counters: counters, portProbes: make(chan portProbe, maxPortTestCount)}
+	if !isWildcard(connection) {
+		socket.localIP = connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
+	}
 	var err error
-	if socket.reader, socket.writer, err = splitDatagramSocket(connection); err != nil {
+	if socket.reader, socket.writer, err = openDatagramSocket(connection); err != nil {
 		return nil, err
 	}
 	socket.sealer, socket.opener = datagram.NewEndpoint(config.Roster, config.Self, config.Keys.Transport)
@@ -85,7 +93,7 @@ func (socket *packetSocket) setRoster(members *roster.Roster) {
 	socket.members = members
 	socket.sealer.SetRoster(members)
 	socket.sourceIP = netip.Addr{}
-	if self := members.Member(socket.self); self.IsListening() && socket.isWildcard && IsLocalIP(self.Address.Addr()) {
+	if self := members.Member(socket.self); self.IsListening() && !socket.localIP.IsValid() && IsLocalIP(self.Address.Addr()) {
 		socket.sourceIP = self.Address.Addr()
 	}
 }
