@@ -24,6 +24,8 @@ func (router *router) moveKeepingMappings() {
 	router.changeIP("delete", router.primaryIP, "")
 	router.changeIP("add", router.secondIP, "")
 	router.setNAT("snat to " + router.secondIP.String())
+	// The neighbors' ARP caches would keep the first address reachable.
+	router.run("nft", fmt.Sprintf("table ip moved { chain input { type filter hook prerouting priority -300; ip daddr %s drop; }; }", router.primaryIP))
 }
 
 // waitForMoreCells waits until the desk has mixed 30 further cells, and senders use it.
@@ -79,7 +81,7 @@ func TestDesksBehindNATRelayAndCountInMajorities(t *testing.T) {
 	checkLargestTipArrives(desks...)
 
 	moving.moveKeepingMappings()
-	moving.desk.waitForStatus("takes a new port", func(status client.Status) bool { return status.Counters["ports_changed"] > 0 })
+	moving.desk.waitForStatus("takes a new port", func(status client.Status) bool { return status.Counters["transport_ports_changed"] > 0 })
 	moving.desk.waitForMoreCells()
 	checkLargestTipArrives(desks...)
 
@@ -105,7 +107,7 @@ func TestOnlyDesksThatMayRelayBecomeOutboundRelays(t *testing.T) {
 	service := segment.addHost(t)
 	service.startOperator(service.primaryIP)
 	slow, barred, public := segment.addRouter(t), segment.addRouter(t), segment.addHost(t)
-	slow.run("nft", "table ip limit { chain upload { type filter hook forward priority 0; oifname eth0 limit rate over 500 kbytes/second burst 100 kbytes drop; }; }")
+	slow.run("nft", "table ip shaper { chain upload { type filter hook forward priority 0; oifname eth0 limit rate over 500 kbytes/second burst 100 kbytes drop; }; }")
 	checkContains(t, slow.desk.run("treecast", "join", service.inviteDesk(slow.desk)), "does not relay", "a relay needs 20")
 	invitation := findInvitation(t, service.run("treecast", "operator", "invite", "--no-relay", barred.port))
 	checkContains(t, barred.desk.run("treecast", "join", invitation), "does not relay", "does not admit it")
