@@ -70,6 +70,7 @@ func TestHonestCellsRarelyExceedTheLimitOfAnEdge(t *testing.T) {
 		members := rostertest.NewNetwork(t, test.memberCount, func(parameters *roster.Parameters, members []roster.Member) {
 			*parameters = roster.NewDefaultParameters(test.memberCount)
 			if parameters.TreesPerRound = test.treeCount; test.fanout != nil {
+				*parameters = roster.NewDefaultParameters(roster.MinAnonymousMemberCount - 1)
 				parameters.Fanout, parameters.BatchSize = test.fanout, 64
 			}
 			for index := range members {
