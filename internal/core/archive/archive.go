@@ -53,6 +53,8 @@ type View struct {
 	RetainedFirst chain.Position
 	// IsCurrent: the node has the network's head. HasCaughtUp: it has also fetched the history above the floor.
 	IsCurrent, HasCaughtUp bool
+	// IsRosterOutdated: a roster that the node lacks may revoke a reader.
+	IsRosterOutdated bool
 	// IsDiskFailing: the log cannot be written. IsDiskFull, which only the driver can set, says that it lacks space.
 	IsDiskFailing, IsDiskFull bool
 	// DownloadRate is the budget in bytes per second, or 0 for none.

@@ -237,6 +237,25 @@ func TestHolderYieldsAFullDiskToTheLogAndLaterRepairs(t *testing.T) {
 	network.runUntil(time.Minute, "repair", func() bool { return network.countCopies(listed) == len(holders) })
 }
 
+func TestHolderBoundsItsUploadsAndServesNoneUnderAnOutdatedRoster(t *testing.T) {
+	network, _ := newTestNetwork(t, 4, nil)
+	network.missTips(time.Second, 10)
+	holders, _ := piece.NewAssignment(network.Roster).ListHolders(0)
+	countUploads := func(holder roster.Index, readerCount int) (count int) {
+		for index := range 100 {
+			if _, isStarted := network.nodes[holder].archiver.StartUpload(roster.Index(index%readerCount), 0); isStarted {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, "uploads to one reader", countUploads(holders[0], 1), 3)
+	require.Equal(t, "uploads to many readers", countUploads(holders[1], 100), 12)
+	network.nodes[holders[2]].isRosterOutdated = true
+	network.runFor(2*time.Second, 0)
+	require.Equal(t, "uploads under an outdated roster", countUploads(holders[2], 100), 0)
+}
+
 func TestBackfillCrossesEpochsAndOmitsVoidPositions(t *testing.T) {
 	network, desk := newTestNetwork(t, 10, nil)
 	desk.stop()

@@ -59,9 +59,10 @@ type testNetwork struct {
 
 // testNode is an archive.Source whose log has everything above the floor while it runs.
 type testNode struct {
-	network  *testNetwork
-	index    roster.Index
-	behavior behavior
+	network          *testNetwork
+	index            roster.Index
+	behavior         behavior
+	isRosterOutdated bool
 	// archiver is nil while the node is down.
 	archiver     *archive.Archiver
 	monthlyLimit int64
@@ -204,7 +205,7 @@ func (node *testNode) GetView() archive.View {
 	head := &node.network.getHead().Header
 	return archive.View{
 		Roster: node.network.Roster, Epoch: node.network.signer.Epoch, Head: head, Progress: new(node.progress), RetainedFirst: head.Floor,
-		IsCurrent: true, HasCaughtUp: true, IsDiskFull: node.diskSize > 0 && node.sumPieceSizes() > node.diskSize,
+		IsRosterOutdated: node.isRosterOutdated, IsCurrent: true, HasCaughtUp: true, IsDiskFull: node.diskSize > 0 && node.sumPieceSizes() > node.diskSize,
 	}
 }
 

@@ -16,14 +16,14 @@ const (
 	CreditTimeout = 20 * time.Second
 )
 
-// StartUpload returns the piece to send to reader, or false if the holder lacks it or is busy. The driver sends each
-// chunk after the reader's credit and Source.TakeUpload, and then calls EndUpload.
+// StartUpload returns the piece to send to reader, or false if the holder lacks it, is busy, or cannot rule out a revocation.
+// The driver sends each chunk after the reader's credit and Source.TakeUpload, and then calls EndUpload.
 func (archiver *Archiver) StartUpload(reader roster.Index, number piece.Number) (Record, bool) {
 	record, totalCount := archiver.holder.getRecord(number), 0
 	for _, count := range archiver.uploadCounts {
 		totalCount += count
 	}
-	if record.Size == 0 || totalCount >= maxUploadCount || archiver.uploadCounts[reader] >= maxMemberUploadCount {
+	if record.Size == 0 || archiver.view.IsRosterOutdated || totalCount >= maxUploadCount || archiver.uploadCounts[reader] >= maxMemberUploadCount {
 		return Record{}, false
 	}
 	archiver.uploadCounts[reader]++

@@ -71,6 +71,9 @@ func (d *rosterDownload) isSlow(now clock.Local) bool {
 	return now.Sub(d.startedAt) > (rosterChunkTimeout+time.Duration(d.chunkCount)*slowChunkDuration)<<(d.slowCount/slowSourceCount)
 }
 
+// IsRosterOutdated reports whether a roster that the node lacks may revoke a member.
+func (gossip *Gossip) IsRosterOutdated() bool { return gossip.isRosterOutdated }
+
 // checkRoster updates isRosterOutdated. A neighbor offers its newer roster before any message, so only those from before the start can precede that offer.
 func (gossip *Gossip) checkRoster(now clock.Instant) {
 	if gossip.earlierSerial > 0 && gossip.hasQuorumForOwnRoster() {

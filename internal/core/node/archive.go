@@ -25,9 +25,12 @@ func (source *archiveSource) GetView() archive.View {
 	node := source.node
 	followed := node.inbox.Chain
 	isCurrent := followed.Epoch() != nil && node.inbox.TakesCheckpoints() && !followed.HasConflict() && node.gossip.IsCurrent(node.now.Local)
+	// Until the stored progress has the gap of an absence, the backfill would look complete.
+	progress := node.inbox.Log.StoredProgress()
+	isGapStored := progress.Done.FindMissing(0).First >= min(node.catchUp.end, followed.Head().Floor)
 	return archive.View{
-		Roster: node.roster, Epoch: followed.Epoch(), Head: followed.Head(), Progress: node.inbox.Log.StoredProgress(),
-		RetainedFirst: node.inbox.GetRetainedFirst(), IsCurrent: isCurrent, HasCaughtUp: isCurrent && !node.catchUp.isPending,
+		Roster: node.roster, Epoch: followed.Epoch(), Head: followed.Head(), Progress: progress, IsRosterOutdated: node.gossip.IsRosterOutdated(),
+		RetainedFirst: node.inbox.GetRetainedFirst(), IsCurrent: isCurrent, HasCaughtUp: isCurrent && !node.catchUp.isPending && isGapStored,
 		IsDiskFailing: node.inbox.Log.IsSyncFailing(), DownloadRate: node.inbox.Budget.Rate,
 	}
 }

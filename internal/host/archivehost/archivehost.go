@@ -6,7 +6,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -57,27 +56,19 @@ type Host struct {
 	downloads map[archive.TransferID]*download
 }
 
-// Open must precede the node's first event.
-func Open(config Config) (*Host, error) {
+// Open must precede the node's first event. No file of the archive keeps a node from starting.
+func Open(config Config) *Host {
 	members := config.Source.GetView().Roster
 	stored := &storage{config.Files, config.Directory, members.Operator(), members.NetworkID(), nil}
-	records, err := stored.listRecords()
-	if err != nil {
-		return nil, fmt.Errorf("list the archive's pieces: %w", err)
-	}
-	state, err := stored.readState()
-	if err != nil {
-		return nil, fmt.Errorf("read the state of the backfill: %w", err)
-	}
 	host := &Host{config: config, storage: stored, uploadTurn: make(chan struct{}, 1), timer: time.NewTimer(0), downloads: map[archive.TransferID]*download{}}
 	host.lifetime, host.stop = context.WithCancel(context.Background())
 	stored.keepTips = func(tips []archive.Tip, query string) error { return config.KeepTips(host.lifetime, tips, query) }
 	host.archiver = archive.New(archive.Config{
 		Self: config.Self, Source: config.Source, Storage: stored, Random: rand.New(csprng.NewFromReader(cryptorand.Reader)),
-		Records: records, State: state, DefaultRate: config.DefaultRate, MonthlyLimit: config.MonthlyLimit,
+		Records: stored.listRecords(), State: stored.readState(), DefaultRate: config.DefaultRate, MonthlyLimit: config.MonthlyLimit,
 	}, config.ReadTime())
 	host.status.Store(new(host.archiver.GetStatus()))
-	return host, nil
+	return host
 }
 
 // Run ticks until ctx ends, and then stores the state.

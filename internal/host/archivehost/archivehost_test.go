@@ -86,7 +86,7 @@ type testHosts struct {
 
 // startHost runs a Host on directory until the test ends.
 func (hosts *testHosts) startHost(t testing.TB, self roster.Index, directory string) *Host {
-	host, err := Open(Config{
+	host := Open(Config{
 		Self: self, Files: diskio.OS{}, Directory: directory, Source: hosts.testChain, DefaultRate: 1e10,
 		ReadTime: func() clock.Local { return clock.Local(time.Now().UnixNano()) },
 		KeepTips: func(_ context.Context, tips []archive.Tip, _ string) error {
@@ -107,7 +107,6 @@ func (hosts *testHosts) startHost(t testing.TB, self roster.Index, directory str
 			return exchange(connection)
 		},
 	})
-	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	hosts.listeners.Store(self, listener)
@@ -205,14 +204,11 @@ func newTestState() *archive.State {
 
 func TestDamagedStateMakesTheNodeScanItsGapsAgain(t *testing.T) {
 	stored := newTestChain(t, 0).newStorage(t)
-	state, err := stored.readState()
-	require.Equal(t, "absence of a new node's state", state == nil && err == nil, true)
+	require.Equal(t, "absence of a new node's state", stored.readState() == nil, true)
 	require.NoError(t, stored.WriteState(newTestState()))
-	state, err = stored.readState()
-	require.Equal(t, "equality of the states", reflect.DeepEqual(state, newTestState()) && err == nil, true)
+	require.Equal(t, "equality of the states", reflect.DeepEqual(stored.readState(), newTestState()), true)
 	require.NoError(t, os.Truncate(filepath.Join(stored.directory, stateName), 50))
-	state, err = stored.readState()
-	require.Equal(t, "equality with the zero state", reflect.DeepEqual(state, &archive.State{}) && err == nil, true)
+	require.Equal(t, "equality with the zero state", reflect.DeepEqual(stored.readState(), &archive.State{}), true)
 }
 
 func FuzzDecodeState(f *testing.F) {

@@ -42,33 +42,27 @@ func (s *storage) getPiecePath(name string) string {
 	return filepath.Join(s.directory, pieceDirectoryName, name)
 }
 
-// listRecords removes the files that are no pieces, such as those of an interrupted write.
-func (s *storage) listRecords() (records []archive.Record, err error) {
-	names, err := s.files.ListDirectory(s.getPiecePath(""))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
+// listRecords omits what it cannot read, which the holder then repairs. It removes the files that are no pieces, such as those of an interrupted write.
+func (s *storage) listRecords() (records []archive.Record) {
+	names, _ := s.files.ListDirectory(s.getPiecePath(""))
 	overhead := len(diskformat.EncodeDocument(pieceFormat, s.network, nil))
 	for _, name := range names {
 		size, err := diskio.GetFileSize(s.files, s.getPiecePath(name))
-		if err != nil {
-			return nil, err
-		}
 		record := archive.Record{Size: int(size) - overhead}
 		_, _ = fmt.Sscanf(name, pieceNameFormat, &record.Span.First, &record.Span.End, &record.Time) // The name is compared below.
 		if formatPieceName(record) == name && record.Size > 0 {
 			records = append(records, record)
-		} else {
+		} else if err == nil {
 			_ = s.files.Remove(s.getPiecePath(name)) // The next start repeats it.
 		}
 	}
-	return records, err
+	return records
 }
 
 // readDocument returns nil if the file is absent or damaged.
 func (s *storage) readDocument(format diskformat.Format, path string) ([]byte, error) {
 	content, err := diskio.ReadFile(s.files, path)
-	if err != nil && !diskio.IsBadPage(err) && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !diskio.IsBadPage(err) && !diskio.IsEIO(err) && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	body, _ := diskformat.DecodeDocument(format, s.network, content)
@@ -105,17 +99,17 @@ func (s *storage) WriteState(state *archive.State) error {
 	return diskio.ReplaceFile(s.files, filepath.Join(s.directory, stateName), diskformat.EncodeDocument(stateFormat, s.network, encodeState(state)), diskio.FileMode)
 }
 
-// readState returns nil if the node has none yet. After damage it returns the zero State, from which the node fetches all gaps of its log again.
-func (s *storage) readState() (*archive.State, error) {
+// readState returns nil if the node has none yet. After any failure it returns the zero State, from which the node fetches all gaps of its log again.
+func (s *storage) readState() *archive.State {
 	path := filepath.Join(s.directory, stateName)
 	if _, err := diskio.GetFileSize(s.files, path); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil
 	}
-	body, err := s.readDocument(stateFormat, path)
-	if state, decodeErr := decodeState(body); decodeErr == nil {
-		return state, nil
+	body, _ := s.readDocument(stateFormat, path)
+	if state, err := decodeState(body); err == nil {
+		return state
 	}
-	return &archive.State{}, err
+	return &archive.State{}
 }
 
 func encodeState(state *archive.State) []byte {

@@ -16,16 +16,13 @@ import (
 )
 
 // openArchive must precede the core's first event.
-func (daemon *daemon) openArchive(self roster.Index, settings config.Node) (err error) {
-	daemon.archive, err = archivehost.Open(archivehost.Config{
+func (daemon *daemon) openArchive(self roster.Index, settings config.Node) {
+	daemon.archive = archivehost.Open(archivehost.Config{
 		Self: self, Files: diskio.OS{}, Directory: settings.DataDir, Source: lockedSource{daemon.driver, daemon.driver.core.GetArchiveSource(), daemon.store.Err},
 		ReadTime: daemon.driver.clock.readTime, CallHolder: daemon.transport.CallHolder, KeepTips: daemon.keepTips, EraseResults: daemon.keeper.EraseSearchResults,
 		DefaultRate: archive.GetDefaultRate(settings.UploadMbitsPerSecond), MonthlyLimit: settings.BackfillMonthlyBytes,
 	})
-	if err == nil {
-		daemon.transport.SetArchiveHandler(daemon.archive.ServeReader)
-	}
-	return err
+	daemon.transport.SetArchiveHandler(daemon.archive.ServeReader)
 }
 
 func (daemon *daemon) keepTips(ctx context.Context, tips []archive.Tip, query string) error {

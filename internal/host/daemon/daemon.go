@@ -154,9 +154,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		daemon.logger.Warn("restarting, because network time is before the activation of the roster in force")
 		cancel()
 	})
-	if err := daemon.openArchive(member.self, config); err != nil {
-		return err
-	}
+	daemon.openArchive(member.self, config)
 	daemon.earlierRuns = listEarlierRuns(nodeConfig.Outbox.Runs)
 	daemon.uptimeFile = openUptimeFile(mainKeyFile+uptimeFileSuffix, daemon.earlierRuns, core.GetStatus(local.readTime()).Chain.Head, daemon.logger)
 	daemon.outboxWriter = newOutboxWriter(daemon.driver, nodeConfig.Outbox, daemon.writeOutbox)
