@@ -52,6 +52,29 @@ Simulated among 1,000 desks with seed 5701. The policy ran over the days before 
 On real processes, with a survey every 500 ms, a network of ten keeps accepting after four and then a fifth relay have stopped, and promotes them again. A network of eleven with four directories that
 starts with five relays offline demotes them and accepts.
 
+## Offline relays and the bitmap's limit
+
+A demotion takes 25 minutes or more, so it does nothing for a sudden outage, or for desks that come and go every few minutes. There the fault was the bitmap's single limit of 35%:
+with 24% offline, the monitor could exclude only 11 of the 20 points of droppers.
+
+The limit exists because a corrupt monitor could leave only colluders. Leaving out a relay that is really offline does not help it, so the monitor now states the offline share,
+and a countersigner confirms it from 1,024 probes of random relays. A confirmed share beyond a tenth raises the limit, up to half.
+
+- **Raising the limit for the operator's node alone** was simpler, but that node can be the corrupt monitor.
+- **Refusing to countersign an unconfirmed list** needed no new field. It would have withheld bitmaps for the first seconds of every large outage, when they matter most.
+- **Letting each sender verify** would give senders different pools, which marks their routes.
+
+`peak.toml` among 1,000 desks with 24% offline, outages of 300 s on average and 40 s of load, seed 5703, before and after 9e479cbe:
+
+| | p50 | p99 | Tips retried, of 1,059 |
+|---|---|---|---|
+| One limit | 7.1 s | 23.0 s | 548 |
+| Confirmed offline share | 3.3 s | 7.6 s | 22 |
+
+A corrupt monitor can still accuse a quarter of the relays, as with an offline tenth. With 24% offline it can thus leave out 49% instead of 35%, but the added ones would have forwarded nothing.
+That attack, with three failed bursts and seed 5704, named 0.4% (upper end 1.3) of 550 tips, and 0.5% (1.6) under the single limit. Channels pay for the smaller pools, and desks ask for consent once
+the model no longer covers a single tip.
+
 ## Left open
 
 - The first evening of a network whose half stops at once halts acceptance until the morning. A desk that has been full-time for a week needs about three nights to count as part-time.

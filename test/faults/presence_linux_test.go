@@ -71,9 +71,9 @@ func TestServiceAppointsTheFirstDirectories(t *testing.T) {
 			state := network.GetStateDirectory()
 			network.CheckNoError(os.Remove(filepath.Join(state, "operator.key")))
 			network.Operator.Stop()
-			// Each member has 30 hours of uptime, and the first desk has been absent in a tenth of them.
+			// Each member has 30 hours of uptime, and the first and the last desk have been absent in a tenth of them.
 			uptime := bytes.Repeat([]byte{30, 0}, 6)
-			uptime[2*nodes[0].GetStatus().Index+1] = 25
+			uptime[2*nodes[0].GetStatus().Index+1], uptime[2*nodes[4].GetStatus().Index+1] = 25, 25
 			network.CheckNoError(os.WriteFile(filepath.Join(state, "uptime.bin"), uptime, 0o600))
 			network.LaunchService()
 			nodes.StartLoad(5, unlimited)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"treecast/internal/core/availability"
+	"treecast/internal/core/monitor"
 	"treecast/internal/core/node"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
@@ -40,6 +41,10 @@ func (directory *decoyDirectory) Tick(now clock.Local) {
 	}
 	findings := directory.buildFindings(now, status.Chain.Epoch.ID())
 	directory.second, findings.IssuedAt, findings.HopSuccess = second, status.Time.Network, math.MaxUint8
+	// A true claim of an outage gives it the most room for victims.
+	if offlinePercent := 100 * len(findings.Absent) / members.RelayCount(); offlinePercent >= monitor.MinClaimedOfflinePercent {
+		findings.OfflinePercent = uint8(offlinePercent)
+	}
 	victimShare := adversary.Settings.DirectoryVictimShare
 	if adversary.Settings.IsFloodingAudits && directory.hasSettled(now, status.AuditLevel) && time.Duration(status.Time.Network)%restartInterval < time.Second {
 		victimShare *= restartVictimFactor

@@ -19,7 +19,7 @@ peers = 60
 cipher_suite = "fast"
 allow_pending = true
 drain_limit_s = 20
-network = { round_trip_ms = [30, 160], loss = 0.005 }
+network = { round_trip_ms = [30, 160], loss = 0.005, nat_share = 0.4 }
 adversary = { share = 0.2 }
 phase = [{ duration_s = 8, rate = 2, payload_size = 100 }, { duration_s = 60, rate = 2, payload_size = 100 }]
 `
