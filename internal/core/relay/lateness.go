@@ -21,7 +21,7 @@ const (
 	// A slow uplink makes the last cells of every round late. A position in the order of sending counts as late once it
 	// has missed most acknowledgments of about positionRoundCount rounds, which colluders can neither cause nor hide.
 	positionRoundCount = 64
-	// acknowledgmentTimeout counts from a round's emission.
+	// acknowledgmentTimeout counts from the last round in which a first hop may answer.
 	acknowledgmentTimeout = 2 * time.Second
 )
 
@@ -51,7 +51,7 @@ func (meter *latenessMeter) recordEmission(now clock.Local, present *emission, c
 		meter.share += (meter.judgeRound(meter.awaited[0], present.Parameters) - meter.share) / float64(minLatenessRoundCount+meter.roundCount)
 		meter.awaited = slices.Delete(meter.awaited, 0, 1)
 	}
-	awaited := awaitedRound{round: present.round, deadline: now.Add(acknowledgmentTimeout), isAcknowledged: make([]bool, len(cells))}
+	awaited := awaitedRound{round: present.round, deadline: now.Add(acknowledgmentRoundCount*present.schedule.RoundDuration() + acknowledgmentTimeout), isAcknowledged: make([]bool, len(cells))}
 	for _, cell := range cells {
 		awaited.firstHops = append(awaited.firstHops, cell.To)
 	}
@@ -87,13 +87,13 @@ func (meter *latenessMeter) judgeRound(judged awaitedRound, parameters roster.Pa
 	return sum / float64(parameters.GetMaxCopyCount()-parameters.GetMinCopyCount()+1)
 }
 
-// HandleAcknowledgment counts a first hop's answer to one of this node's root cells.
+// HandleAcknowledgment counts a first hop's answer to this node's root cells.
 func (relay *Relay) HandleAcknowledgment(from roster.Index, acknowledgment *wire.Acknowledgment) {
 	for _, awaited := range relay.lateness.awaited {
 		for position, firstHop := range awaited.firstHops {
-			if awaited.round == acknowledgment.Round && firstHop == from && !awaited.isAcknowledged[position] {
+			if firstHop == from && acknowledgment.Covers(awaited.round) && !awaited.isAcknowledged[position] {
 				awaited.isAcknowledged[position] = true
-				return
+				break
 			}
 		}
 	}

@@ -29,6 +29,8 @@ import (
 const (
 	pairMemberCount = 8
 	pairMergeLayer  = 4
+	// A round of a pairNetwork is judged unjudgedRoundCount rounds after its emission.
+	unjudgedRoundCount = 19
 )
 
 // pairNetwork has relays that are connected without delay. Only the cells of member 0 are delivered to first hops.
@@ -45,6 +47,8 @@ type pairNetwork struct {
 	// cellCounts is indexed by layer.
 	cellCounts   [shape.MaxLayerCount]int
 	releaseCount int
+	// acknowledgments has all that were sent, by first hop.
+	acknowledgments [pairMemberCount][]wire.Acknowledgment
 }
 
 func newPairNetwork(t *testing.T) *pairNetwork {
@@ -89,6 +93,7 @@ func (network *pairNetwork) sendTip(name string) {
 		for from, member := range network.relays {
 			for _, sent := range member.Output.Take().Packets {
 				if acknowledgment := sent.Packet.Acknowledgment; acknowledgment != nil {
+					network.acknowledgments[from] = append(network.acknowledgments[from], *acknowledgment)
 					network.relays[sent.To].HandleAcknowledgment(roster.Index(from), acknowledgment)
 				}
 				if cell := sent.Packet.Cell; cell != nil && (from == 0 || cell.Layer > 1) && (network.isDelivered == nil || network.isDelivered(sent)) {
@@ -156,7 +161,7 @@ func TestLateShareCountsTheRoundsWithAtMostOneAcknowledgment(t *testing.T) {
 	for punctualCount, isLate := range []bool{true, true, false} {
 		network := newPairNetwork(t)
 		network.isDelivered = func(wire.AddressedPacket) bool { return network.cellCounts[1] < punctualCount }
-		for index := range 4 {
+		for index := range unjudgedRoundCount + 1 {
 			network.sendTip(strconv.Itoa(index))
 		}
 		// Only the first round has been judged.
@@ -180,12 +185,43 @@ func TestLateShareCountsASlowUplinkButNoWithheldAcknowledgments(t *testing.T) {
 			}
 			return position%5 < 3
 		}
-		for index := range 60 {
+		for index := range unjudgedRoundCount + 57 {
 			network.sendTip(strconv.Itoa(index))
 		}
 		// The last 13 of 57 judged rounds count. A tree has two copies with probability 1/3, and both are late with 1/10.
 		if share := network.relays[0].GetLateShare(); isSlow && math.Abs(share-13.0/30/(512+57)) > 1e-9 || !isSlow && share != 0 {
 			t.Errorf("isSlow=%t: the late share is %v", isSlow, share)
+		}
+	}
+}
+
+func TestOneAcknowledgmentCoversExactlyTheAcceptedCellsOf16Rounds(t *testing.T) {
+	const roundCount = 48
+	network := newPairNetwork(t)
+	firstRound := network.relays[0].Schedule.GetRound(network.now)
+	var acceptedRounds [pairMemberCount][]uint64
+	network.isDelivered = func(sent wire.AddressedPacket) bool {
+		cell := sent.Packet.Cell
+		isDelivered := cell.Layer == 1 && cell.Round < firstRound+roundCount && cell.Round%5 != 0
+		if isDelivered {
+			acceptedRounds[sent.To] = append(acceptedRounds[sent.To], cell.Round)
+		}
+		return isDelivered
+	}
+	for range roundCount + 16 {
+		network.sendTip("a")
+	}
+	for firstHop, acknowledgments := range network.acknowledgments {
+		var coveredRounds []uint64
+		for _, acknowledgment := range acknowledgments {
+			for round := firstRound - 64; round < firstRound+roundCount+64; round++ {
+				if acknowledgment.Covers(round) {
+					coveredRounds = append(coveredRounds, round)
+				}
+			}
+		}
+		if !slices.Equal(coveredRounds, acceptedRounds[firstHop]) || len(acknowledgments) > roundCount/16+1 {
+			t.Errorf("first hop %d sent %v; expected at most 4 for the rounds %v", firstHop, acknowledgments, acceptedRounds[firstHop])
 		}
 	}
 }
@@ -207,7 +243,7 @@ func TestOnlyAFirstHopAcknowledgesAndOnlyOnce(t *testing.T) {
 			}
 		}
 	}
-	for range 3 {
+	for range unjudgedRoundCount {
 		network.sendTip("b")
 	}
 	if sender.GetLateShare() == 0 {
