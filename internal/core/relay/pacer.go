@@ -35,6 +35,7 @@ func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells [
 	if len(cells) == 0 {
 		return
 	}
+	pairCells(cells)
 	cellDuration := max(relay.Uplink.GetDuration(uplink.EstimateWireSize(cells[0].Packet)), 1)
 	groupSize := min(max(int(groupDuration/cellDuration), minGroupSize), maxGroupSize)
 	groupCount := (len(cells) + groupSize - 1) / groupSize
@@ -46,6 +47,18 @@ func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells [
 		sendAt = sendAt.Add(min(max(interval, maxInterval/maxSpeedup), maxInterval))
 	}
 	slices.SortStableFunc(relay.groups, func(a, b group) int { return cmp.Compare(a.sendAt, b.sendAt) })
+}
+
+// pairCells moves pairs of cells for one child to the front, where they are in one group and can share
+// a datagram. The result depends only on the order of the children, which every observer sees.
+func pairCells(cells []wire.AddressedPacket) {
+	for index, pairedCount := 0, 0; index < len(cells); index++ {
+		if offset := slices.IndexFunc(cells[pairedCount:index], func(other wire.AddressedPacket) bool { return other.To == cells[index].To }); offset >= 0 {
+			cells[pairedCount], cells[pairedCount+offset] = cells[pairedCount+offset], cells[pairedCount]
+			cells[pairedCount+1], cells[index] = cells[index], cells[pairedCount+1]
+			pairedCount += 2
+		}
+	}
 }
 
 // GetNextSendTime returns when SendDueCells is next due.

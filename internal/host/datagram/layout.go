@@ -20,8 +20,8 @@ const (
 	IPOverhead = 40 + 8
 	// MaxSize is the largest UDP payload that fits PathMTU.
 	MaxSize = PathMTU - IPOverhead
-	// MaxJumboSize is the largest UDP payload of Sealer.SealWhole. It holds a cell of the default trees.
-	MaxJumboSize = 8 << 10
+	// MaxJumboSize is the largest UDP payload of Sealer.SealWhole. It holds four cells of the default trees.
+	MaxJumboSize = 24 << 10
 	// Overhead is the part of each datagram that is not its fragment.
 	Overhead = headerSize + lengthSize + tagSize
 

@@ -52,6 +52,10 @@ type packetSocket struct {
 	writer   *datagramWriter
 	sealer   *datagram.Sealer
 	encoded  []byte
+	bundle   bundle
+	received []wire.Packet
+	// fitsOneDatagram is that of the host's jumboSubnets.
+	fitsOneDatagram func(ip netip.Addr, packetSize int) bool
 	// sizeProbe is nil except during ProbeDatagramSize.
 	sizeProbe atomic.Pointer[sizeProbe]
 	// portProbes wait to be sent. portProbeAnswers maps the nonce of each unanswered one to a channel to close.
@@ -76,6 +80,7 @@ func newPacketSocket(connection *net.UDPConn, config Config, counters *counters)
 	if !isWildcard(connection) {
 		socket.localIP = connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
 	}
+	socket.fitsOneDatagram = getJumboSubnets().fitsOneDatagram
 	var err error
 	if socket.reader, socket.writer, err = openDatagramSocket(connection); err != nil {
 		return nil, err
@@ -104,8 +109,15 @@ func (socket *packetSocket) close() {
 }
 
 func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
-	socket.encoded = wire.AppendPacket(socket.encoded[:0], packet.AddTag(socket.self, socket.sealer.ComputeTag))
 	route := socket.findRoute(to)
+	if packet.Cell != nil && socket.addToBundle(to, route, packet) {
+		return
+	}
+	socket.encoded = wire.AppendPacket(socket.encoded[:0], packet.AddTag(socket.self, socket.sealer.ComputeTag))
+	socket.sendEncoded(to, route)
+}
+
+func (socket *packetSocket) sendEncoded(to roster.Index, route datagram.Route) {
 	datagrams, datagramSize, err := socket.sealEncoded(to, route.Remote.Addr())
 	if err != nil || !route.Remote.IsValid() {
 		socket.counters.add(PacketsDroppedUnroutable, 1)
@@ -115,7 +127,7 @@ func (socket *packetSocket) sendPacket(to roster.Index, packet wire.Packet) {
 }
 
 func (socket *packetSocket) sealEncoded(to roster.Index, ip netip.Addr) (datagrams []byte, datagramSize int, err error) {
-	if getJumboSubnets().fitsOneDatagram(ip, len(socket.encoded)) {
+	if socket.fitsOneDatagram(ip, len(socket.encoded)) {
 		datagrams, err = socket.sealer.SealWhole(to, socket.encoded)
 		return datagrams, len(datagrams), err
 	}
@@ -189,11 +201,16 @@ func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, rece
 	if encoded == nil {
 		return
 	}
-	packet, err := wire.ParsePacket(encoded)
-	if err != nil {
+	if socket.received, err = wire.ParseBundle(clearList(socket.received), encoded); err != nil {
 		socket.counters.add(PacketsDroppedMalformed, 1)
 		return
 	}
+	for _, packet := range socket.received {
+		socket.receivePacket(handler, now, from, route, packet)
+	}
+}
+
+func (socket *packetSocket) receivePacket(handler Handler, now time.Time, from roster.Index, route datagram.Route, packet wire.Packet) {
 	if packet.HasFalseTag(socket.self, socket.sealer.ComputeTag) {
 		socket.counters.add(DatagramsDroppedUnauthenticated, 1)
 		return

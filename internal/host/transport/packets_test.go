@@ -34,6 +34,26 @@ func TestPacketsRoundTripOnce(t *testing.T) {
 	waitForCount(t, receiver, DatagramBytesReceived, sender.GetCounts()[DatagramBytesSent])
 }
 
+func TestConsecutiveCellsForOneMemberShareADatagramUpToTheMTU(t *testing.T) {
+	network := newNetwork(t)
+	sender, receivers := startPeer(t, newConfig(network, 2)), []*testPeer{startPeer(t, newConfig(network, 0)), startPeer(t, newConfig(network, 1))}
+	destinations := []roster.Index{0, 0, 0, 0, 1, 0}
+	sender.runLocked(func() {
+		sender.packets.fitsOneDatagram = func(_ netip.Addr, packetSize int) bool { return packetSize <= 16_000 }
+		for round, to := range destinations {
+			sender.Transport.SendPacket(to, newCell(uint64(round), 500))
+		}
+	})
+	for round, to := range destinations {
+		if got := receiveEvent(t, receivers[to].received); !reflect.DeepEqual(got, receivedPacket{2, newCell(uint64(round), 500)}) {
+			t.Fatalf("the cell of round %d did not arrive intact and in order", round)
+		}
+	}
+	if count := sender.GetCounts()[DatagramsSent]; count != 4 {
+		t.Errorf("%d datagrams were sent; expected 4, with 3, 1, 1 and 1 cells", count)
+	}
+}
+
 func TestUnsplitCellArrives(t *testing.T) {
 	network, cell := newNetwork(t), newCell(1, 500)
 	receiver := startPeer(t, newConfig(network, 0))

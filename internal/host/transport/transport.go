@@ -151,7 +151,7 @@ func (transport *Transport) SetRoster(members *roster.Roster) {
 	}
 }
 
-// SendPacket sends packet to a member, or counts it as dropped.
+// SendPacket sends packet to a member, or counts it as dropped. A cell may wait for the next Flush.
 func (transport *Transport) SendPacket(to roster.Index, packet wire.Packet) {
 	if packet.Cell != nil && packet.Cell.Layer == 1 {
 		transport.counters.add(RootCellsSent, 1)
@@ -169,6 +169,7 @@ func (transport *Transport) SendFrame(id wire.LinkID, frame *wire.Frame) {
 // Flush passes each link's queued frames to the kernel in one write. It closes a
 // link that has failed or is too far behind.
 func (transport *Transport) Flush() {
+	transport.packets.sendBundle()
 	for _, link := range transport.links {
 		link.flush(&transport.buffers)
 	}
