@@ -25,6 +25,9 @@ type keyCache struct {
 	members *roster.Roster
 	// entries is indexed by member. The zero value is not derived yet.
 	entries []pairKey
+	// latest is the last result of getCipher, which a packet's datagrams share, or nil.
+	latest     cipher.AEAD
+	latestPeer roster.Index
 }
 
 func newKeyCache(members *roster.Roster, self roster.Index, private keys.TransportPrivate) *keyCache {
@@ -45,16 +48,20 @@ func (cache *keyCache) setRoster(members *roster.Roster) {
 			entries[peer] = key
 		}
 	}
-	cache.members, cache.entries = members, entries
+	cache.members, cache.entries, cache.latest = members, entries, nil
 }
 
 // getCipher needs no key expansion, which would cost AES-GCM more than a probe's encryption.
 func (cache *keyCache) getCipher(peer roster.Index) (cipher.AEAD, error) {
-	key, err := cache.getKey(peer)
-	if err != nil {
-		return nil, err
+	if cache.latest == nil || cache.latestPeer != peer {
+		key, err := cache.getKey(peer)
+		if err != nil {
+			return nil, err
+		}
+		cache.latest, _ = chacha20poly1305.New(key[:]) // The key size is valid.
+		cache.latestPeer = peer
 	}
-	return chacha20poly1305.New(key[:])
+	return cache.latest, nil
 }
 
 func (cache *keyCache) getKey(peer roster.Index) (*pairKey, error) {

@@ -22,6 +22,8 @@ const (
 	// A sent packet is kept for sentTimeout, within maxSentBytes for all.
 	sentTimeout  = time.Second
 	maxSentBytes = 2 << 20
+	// maxSpareCount buffers hold the cells of a round.
+	maxSpareCount = 64
 )
 
 // MaxResentCount bounds the datagrams that a receiver can make its sender repeat.
@@ -50,6 +52,16 @@ type sentPackets struct {
 	byteCount int
 	// requested are the datagrams to send again.
 	requested []Repair
+	// spares are the buffers of expired packets.
+	spares [][]byte
+}
+
+// takeSpare returns a buffer for the next packet, or nil.
+func (sent *sentPackets) takeSpare() (spare []byte) {
+	if last := len(sent.spares) - 1; last >= 0 {
+		spare, sent.spares = sent.spares[last], slices.Delete(sent.spares, last, last+1)
+	}
+	return spare
 }
 
 func (sent *sentPackets) add(to roster.Index, datagrams []byte, layout Layout) {
@@ -65,11 +77,15 @@ func (sent *sentPackets) removeOldest() {
 	sent.packets = sent.packets[1:]
 }
 
+// expire needs an empty requested, whose datagrams may be in the buffers that it frees.
 func (sent *sentPackets) expire(now time.Time) {
 	for index := len(sent.packets) - 1; index >= 0 && sent.packets[index].expiresAt.IsZero(); index-- {
 		sent.packets[index].expiresAt = now.Add(sentTimeout)
 	}
 	for len(sent.packets) > 0 && now.After(sent.packets[0].expiresAt) {
+		if len(sent.spares) < maxSpareCount {
+			sent.spares = append(sent.spares, sent.packets[0].datagrams)
+		}
 		sent.removeOldest()
 	}
 }

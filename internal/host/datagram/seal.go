@@ -36,7 +36,7 @@ func (sealer *Sealer) Seal(to roster.Index, packet []byte) (datagrams []byte, la
 	layout = GetLayout(len(packet), sealer.parityFragments)
 	if datagrams, err = sealer.sealFragments(to, packet, len(packet), layout); err == nil && layout.DataCount > 1 {
 		sealer.sent.add(to, datagrams, layout)
-		sealer.buffer = nil
+		sealer.buffer = sealer.sent.takeSpare()
 	}
 	return datagrams, layout, err
 }
