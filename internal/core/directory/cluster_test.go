@@ -91,6 +91,7 @@ type certification struct {
 
 type host struct {
 	*directory.Directory // nil while the process is down
+	Inbox                *inbox.Inbox
 	self                 roster.Index
 	log                  *memorylog.Log
 	storage              *memorylog.DirectoryStorage
@@ -157,9 +158,10 @@ func (c *cluster) signEpoch(base chain.Header, source chain.IndexSource, appoint
 
 func (c *cluster) startHost(h *host) {
 	h.peers, h.isSyncing = nil, false
+	h.Inbox = inbox.New(inbox.Config{Roster: c.Roster, Self: h.self, Log: h.log, Counters: &counter.Set{}})
 	h.Directory = directory.New(directory.Config{
 		UploadMbitPerSecond: c.uploadMbitPerSecond,
-		Inbox:               inbox.New(inbox.Config{Roster: c.Roster, Self: h.self, Log: h.log, Counters: &counter.Set{}}),
+		Inbox:               directory.ViewInbox(h.Inbox),
 		Storage:             h.storage, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Output: &wire.Output{},
 		GetFloodReport:   func() wire.FloodReport { return 0 },
 		IsSigningBitmaps: func(clock.Instant, roster.Index) bool { return false },

@@ -19,7 +19,6 @@ import (
 	"slices"
 	"time"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/codec"
@@ -62,7 +61,7 @@ const (
 // Config connects a Directory to the rest of its node.
 type Config struct {
 	// Inbox also gives the roster in force, this node's index and the epoch.
-	Inbox *inbox.Inbox
+	Inbox Inbox
 	// Storage may be nil.
 	Storage             Storage
 	Random              *rand.Rand

@@ -29,7 +29,7 @@ func (gossip *Gossip) chargeFrame(now clock.Local, neighbor *link, frame *wire.F
 			gossip.Uplink.Spend(now, uplink.ClassControl, len(body.Bytes())/(2*segmentOverheadDivisor))
 		}
 	}
-	budget := &gossip.Inbox.Budget
+	budget := gossip.Inbox.Budget
 	if !budget.IsLimited() {
 		return
 	}
@@ -47,7 +47,7 @@ func (gossip *Gossip) chargeFrame(now clock.Local, neighbor *link, frame *wire.F
 
 // declineOffer reports whether an unlisted message is left to its listing, which has its size for the download budget, and its predecessor.
 func (gossip *Gossip) declineOffer(now clock.Local, neighbor *link, offered wire.Offer) bool {
-	budget := &gossip.Inbox.Budget
+	budget := gossip.Inbox.Budget
 	if (!budget.IsLimited() || budget.AllowsUnlisted(gossip.countRequests())) && (!gossip.Inbox.DiscardsNewSuccessors() || gossip.isDirectory()) {
 		return false
 	}

@@ -19,7 +19,6 @@ import (
 
 	"treecast/internal/core/availability"
 	"treecast/internal/core/counter"
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/recent"
 	"treecast/internal/core/token"
 	"treecast/internal/core/uplink"
@@ -34,7 +33,7 @@ import (
 type Config struct {
 	Roster       *roster.Roster
 	Self         roster.Index
-	Inbox        *inbox.Inbox
+	Inbox        Inbox
 	Availability *availability.Tracker
 	Verifier     *token.Verifier
 	Random       *rand.Rand

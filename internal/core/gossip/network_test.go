@@ -56,7 +56,8 @@ type delivery struct {
 
 type peer struct {
 	*Gossip
-	log *memorylog.Log
+	Inbox *inbox.Inbox
+	log   *memorylog.Log
 	// isCutOff: the peer has no links and no majority.
 	isCutOff      bool
 	isDiskStalled bool
@@ -100,8 +101,9 @@ func (n *network) start(index roster.Index) {
 	random := rand.New(rand.NewPCG(uint64(index), uint64(n.now.Local)))
 	n.closeLinks(started)
 	started.isCutOff, started.bodyCount, started.checkpointCount = false, 0, 0
+	started.Inbox = inbox.New(inbox.Config{Roster: n.members, Self: index, Log: started.log, Counters: counters})
 	started.Gossip = New(Config{
-		Roster: n.members, Self: index, Inbox: inbox.New(inbox.Config{Roster: n.members, Self: index, Log: started.log, Counters: counters}),
+		Roster: n.members, Self: index, Inbox: ViewInbox(started.Inbox),
 		Availability: availability.NewTracker(availability.Config{Roster: n.members, Self: index, Output: output}, random, n.now.Local),
 		Random:       random, Uplink: uplink.NewBudget(100), Output: output, Counters: counters,
 		Verifier: token.NewVerifier(fasttoken.Scheme{}, n.members, 1),

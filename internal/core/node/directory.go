@@ -13,7 +13,7 @@ import (
 
 func (node *Node) createDirectory(config Config, random *rand.Rand) {
 	node.directory = directory.New(directory.Config{
-		Inbox: node.inbox, Storage: config.DirectoryStorage, Random: random, Output: &node.output, GetFloodReport: node.getFloodReport,
+		Inbox: directory.ViewInbox(node.inbox), Storage: config.DirectoryStorage, Random: random, Output: &node.output, GetFloodReport: node.getFloodReport,
 		IsFaultyMonitor: node.availability.IsFaultyMonitor, IsSigningBitmaps: node.availability.IsSigningBitmaps,
 		IsTokenBound: func(spent message.Token, id message.ID) bool {
 			return config.TokenScheme != nil && config.TokenScheme.IsBound(spent, id)

@@ -3,7 +3,6 @@ package sender
 import (
 	"math/rand/v2"
 
-	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/token"
 	"treecast/internal/format/chain"
@@ -16,7 +15,7 @@ import (
 type Config struct {
 	Roster *roster.Roster
 	Self   roster.Index
-	Inbox  *inbox.Inbox
+	Inbox  Inbox
 	Random csprng.Source
 	Wallet *token.Wallet
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"treecast/internal/core/follower"
+	"treecast/internal/core/inbox"
 	"treecast/internal/core/outbox"
 	"treecast/internal/core/relay"
 	"treecast/internal/core/sender"
@@ -38,6 +39,7 @@ var ready = sender.Conditions{BurstSize: burstSize, AdmissionProbability: 1}
 // fixture drives a Sender with one tree per round and a disk that never fails.
 type fixture struct {
 	*sender.Sender
+	Inbox  *inbox.Inbox
 	t      *testing.T
 	log    *memorylog.Log
 	round  int
@@ -85,6 +87,7 @@ func newSizedFixture(t *testing.T, memberCount int) *fixture {
 }
 
 func (f *fixture) start(config sender.Config) {
+	config.Inbox = sender.ViewInbox(f.Inbox)
 	now := f.getTime().Local
 	f.Sender = sender.New(config, f.stored, now, now.Add(treeRounds*time.Second))
 	f.SetConditions(ready)

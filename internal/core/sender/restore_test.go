@@ -40,8 +40,8 @@ func (f *fixture) deliver(isUnlimited bool) *message.Message {
 func (f *fixture) restore(backup outbox.Snapshot, logged ...*message.Message) {
 	config := f.Config
 	f.stored, f.log = backup, memorylog.New(2)
-	config.Inbox = inbox.New(inbox.Config{Roster: f.Roster, Log: f.log, Counters: &counter.Set{}})
-	config.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	f.Inbox = inbox.New(inbox.Config{Roster: f.Roster, Log: f.log, Counters: &counter.Set{}})
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
 	f.start(config)
 	for _, earlier := range logged {
 		f.receive(earlier)
@@ -225,8 +225,8 @@ func TestUpgradedChannelAwaitsTheEntriesThatTheImportLacks(t *testing.T) {
 	f.log.AppendMessage(accepted, f.getTime().Network)
 	f.log.SetProgress(&inbox.Progress{LogEnd: f.log.End(), Migrated: inbox.Migrated{LogEnd: f.log.End()}}, true)
 	f.log.Sync()
-	config.Inbox = inbox.New(inbox.Config{Roster: f.Roster, Log: f.log, Counters: &counter.Set{}})
-	config.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
+	f.Inbox = inbox.New(inbox.Config{Roster: f.Roster, Log: f.log, Counters: &counter.Set{}})
+	f.Inbox.HandleEpoch(f.getTime(), f.directory.epoch)
 	f.start(config)
 	for range 30 {
 		for _, entry := range f.Inbox.ListEntries(0) {

@@ -185,7 +185,7 @@ func (f *fixture) restartWithDamagedListing(laterCount int) (*message.Message, *
 	f.Inbox.StoreProgress()
 	f.log.Sync()
 	config := f.Config
-	f.stored, config.Inbox = backup, inbox.New(inbox.Config{Roster: f.Roster, Log: &damagedLog{f.log, listing.Listed}, Counters: &counter.Set{}})
+	f.stored, f.Inbox = backup, inbox.New(inbox.Config{Roster: f.Roster, Log: &damagedLog{f.log, listing.Listed}, Counters: &counter.Set{}})
 	f.start(config)
 	return sent, listing
 }

@@ -64,14 +64,15 @@ func TestMigratedDirectorySignsTheSameCheckpointsAgain(t *testing.T) {
 	epoch, err := chain.ParseEpoch(readTestdata(t, "first-epoch.bin"), members.Operator())
 	requireNoError(t, err)
 	log := memorylog.New(1)
+	received := inbox.New(inbox.Config{Roster: members, Log: log, Counters: &counter.Set{}})
 	replaying := directory.New(directory.Config{
-		Inbox: inbox.New(inbox.Config{Roster: members, Log: log, Counters: &counter.Set{}}), Storage: database, Random: rand.New(rand.NewPCG(1, 0)), Output: &wire.Output{},
+		Inbox: directory.ViewInbox(received), Storage: database, Random: rand.New(rand.NewPCG(1, 0)), Output: &wire.Output{},
 		GetFloodReport: func() wire.FloodReport { return 0 }, SetPeers: func([]roster.Index) {},
 	})
 	now, deadline := clock.Instant{Local: 1}, time.Now().Add(time.Minute)
-	replaying.Inbox.HandleEpoch(now, epoch)
+	received.HandleEpoch(now, epoch)
 	for ; replaying.Inbox.Chain.Head().Listed.End < fixtureListingCount; now.Local = now.Local.Add(5 * time.Millisecond) {
-		replaying.Inbox.Tick(now, true)
+		received.Tick(now, true)
 		replaying.Tick(now, false)
 		if log.Sync(); time.Now().After(deadline) {
 			t.Fatalf("the head is %+v, and the status %+v", replaying.Inbox.Chain.Head(), replaying.GetStatus())

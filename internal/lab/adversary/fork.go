@@ -102,12 +102,13 @@ func (behavior *forker) startTwin(now clock.Instant) bool {
 	if behavior.storage, err = memorylog.CopyDirectoryStorage(config.DirectoryStorage); err != nil {
 		return false
 	}
+	twinInbox := inbox.New(inbox.Config{Roster: config.Roster, Self: config.Self, Log: memorylog.New(0), Counters: &counter.Set{}})
 	behavior.twin = directory.New(directory.Config{
-		Inbox:   inbox.New(inbox.Config{Roster: config.Roster, Self: config.Self, Log: memorylog.New(0), Counters: &counter.Set{}}),
+		Inbox:   directory.ViewInbox(twinInbox),
 		Storage: behavior.storage, Random: behavior.directory.Random, Output: &wire.Output{}, IsTokenBound: config.TokenScheme.IsBound,
 		GetFloodReport: func() wire.FloodReport { return 0 }, SetPeers: func([]roster.Index) {}, Send: behavior.sendFromTwin,
 	})
-	behavior.twin.Inbox.HandleEpoch(now, behavior.directory.GetStatus(now.Local).Chain.Epoch)
+	twinInbox.HandleEpoch(now, behavior.directory.GetStatus(now.Local).Chain.Epoch)
 	return true
 }
 
