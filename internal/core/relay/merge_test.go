@@ -276,9 +276,9 @@ func (cipher *countingCipher) Seal(output []byte, random io.Reader, recipient ro
 	return cipher.HeaderCipher.Seal(output, random, recipient, associatedData, plaintext)
 }
 
-func (cipher *countingCipher) PrepareSeals(random io.Reader, recipients []roster.Index) {
-	cipher.prepared = slices.Clone(recipients)
-	cipher.HeaderCipher.PrepareSeals(random, recipients)
+func (cipher *countingCipher) PrepareSeals(random io.Reader, round uint64, firstHops, recipients []roster.Index) {
+	cipher.prepared = slices.Concat(firstHops, recipients)
+	cipher.HeaderCipher.PrepareSeals(random, round, firstHops, recipients)
 }
 
 func TestEmissionTakesTheSameSealsAndTimeForEveryTree(t *testing.T) {

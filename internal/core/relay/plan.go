@@ -71,7 +71,7 @@ func (relay *Relay) planEmission(round uint64) *emission {
 	if planned.eligibleShare = planned.sampler.GetMeanEligibleShare(); !generation.Parameters.HasDecoys() {
 		return planned
 	}
-	var recipients []roster.Index
+	var firstHops, recipients []roster.Index
 	for range int(generation.Parameters.TreesPerRound) * generation.GetTreeRate(relay.Self) {
 		next := route{mergePairs: planned.sampler.SampleMergeRelays()}
 		if generation.Parameters.CanSplitTrees() {
@@ -80,11 +80,11 @@ func (relay *Relay) planEmission(round uint64) *emission {
 		recipients = append(recipients, next.mergePairs...)
 		for index, firstHop := range planned.sampler.SampleChildren(1, relay.Self) {
 			next.paths = append(next.paths, planned.samplePath(next, index, firstHop))
-			recipients = append(recipients, next.paths[index]...)
+			firstHops, recipients = append(firstHops, firstHop), append(recipients, next.paths[index][1:]...)
 		}
 		planned.routes = append(planned.routes, next)
 	}
-	generation.codec.PrepareSeals(relay.Random, recipients)
+	generation.codec.PrepareSeals(relay.Random, round, firstHops, recipients)
 	return planned
 }
 

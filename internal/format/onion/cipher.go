@@ -28,8 +28,9 @@ type HeaderCipher interface {
 	// Seal encrypts plaintext so that only recipient can open it. It takes all of
 	// its randomness from random. It overwrites output if that has enough capacity.
 	Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error)
-	// PrepareSeals does the public-key work of one later Seal for each of recipients. It discards what an earlier call has left.
-	PrepareSeals(random io.Reader, recipients []roster.Index)
+	// PrepareSeals does the public-key work of later Seals in round: for firstHops in layer 1, and once for
+	// each of recipients in another layer. It discards what an earlier call has left of the latter.
+	PrepareSeals(random io.Reader, round uint64, firstHops, recipients []roster.Index)
 	// Open decrypts a header that was sealed to this node.
 	Open(associatedData, sealed []byte) ([]byte, error)
 }
@@ -44,6 +45,9 @@ type x25519Cipher struct {
 	members         *roster.Roster
 	private, public x25519.Key
 	prepared        []agreement
+	withFirstHops   reusedSecrets[roster.Index]
+	// withSenders is indexed by the ephemeral key.
+	withSenders reusedSecrets[x25519.Key]
 }
 
 // agreement is the public-key part of one seal.
@@ -72,7 +76,10 @@ func (own *x25519Cipher) computeAgreement(random io.Reader, recipient roster.Ind
 	return agreed, nil
 }
 
-func (own *x25519Cipher) PrepareSeals(random io.Reader, recipients []roster.Index) {
+func (own *x25519Cipher) PrepareSeals(random io.Reader, round uint64, firstHops, recipients []roster.Index) {
+	for _, firstHop := range firstHops {
+		_, _ = own.getFirstHopAgreement(random, round, firstHop) // Seal reports the error.
+	}
 	clear(own.prepared)
 	own.prepared = slices.Grow(own.prepared[:0], len(recipients))
 	for _, recipient := range recipients {
@@ -93,14 +100,20 @@ func (own *x25519Cipher) takeAgreement(random io.Reader, recipient roster.Index)
 	return agreed, nil
 }
 
-func (own *x25519Cipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
-	agreed, err := own.takeAgreement(random, recipient)
+func (own *x25519Cipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) (sealed []byte, err error) {
+	var agreed agreement
+	if round, isFirstHop := findFirstHopRound(associatedData); isFirstHop {
+		agreed, err = own.getFirstHopAgreement(random, round, recipient)
+		agreed.ephemeral = maskKey(agreed.ephemeral, associatedData)
+	} else {
+		agreed, err = own.takeAgreement(random, recipient)
+	}
 	if err != nil {
 		return nil, err
 	}
 	defer clear(agreed.secret[:])
 	onionKey := x25519.Key(own.members.Member(recipient).Keys.Onion)
-	sealed := append(slices.Grow(output[:0], HeaderOverhead+len(plaintext)), agreed.ephemeral[:]...)
+	sealed = append(slices.Grow(output[:0], HeaderOverhead+len(plaintext)), agreed.ephemeral[:]...)
 	return deriveAEAD(&agreed.secret, &agreed.ephemeral, &onionKey).Seal(sealed, headerNonce[:], plaintext, associatedData), nil
 }
 
@@ -108,12 +121,23 @@ func (own *x25519Cipher) Open(associatedData, sealed []byte) ([]byte, error) {
 	if len(sealed) < HeaderOverhead {
 		return nil, errors.New("sealed header is truncated")
 	}
-	var secret x25519.Key
-	ephemeral := x25519.Key(sealed)
-	if !x25519.Shared(&secret, &own.private, &ephemeral) {
+	encoded, agreed := x25519.Key(sealed), agreement{ephemeral: x25519.Key(sealed)}
+	var known *agreement
+	round, isFirstHop := findFirstHopRound(associatedData)
+	if isFirstHop {
+		agreed.ephemeral = maskKey(encoded, associatedData)
+		known = own.withSenders.find(round, agreed.ephemeral)
+	}
+	if known != nil {
+		agreed = *known
+	} else if !x25519.Shared(&agreed.secret, &own.private, &agreed.ephemeral) {
 		return nil, errors.New("ephemeral key has a low order")
 	}
-	return deriveAEAD(&secret, &ephemeral, &own.public).Open(nil, headerNonce[:], sealed[x25519.Size:], associatedData)
+	plaintext, err := deriveAEAD(&agreed.secret, &encoded, &own.public).Open(nil, headerNonce[:], sealed[x25519.Size:], associatedData)
+	if err == nil && isFirstHop && known == nil {
+		own.withSenders.add(round, agreed.ephemeral, agreed)
+	}
+	return plaintext, err
 }
 
 // deriveAEAD hashes the ephemeral key as it is encoded. Other encodings give the same secret, and would pass the replay check.

@@ -1,6 +1,8 @@
 package onion_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
 	"slices"
@@ -31,7 +33,7 @@ func TestHeaderCipherMatchesAnotherImplementation(t *testing.T) {
 func TestPreparedAgreementSealsOneHeaderWithoutRandomness(t *testing.T) {
 	network := rostertest.NewNetwork(t, memberCount, nil)
 	sender, recipient := onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion), onion.NewHeaderCipher(network.Roster, network.Keys[1].Onion)
-	sender.PrepareSeals(rand.NewChaCha8([32]byte{}), []roster.Index{1, 2, 1})
+	sender.PrepareSeals(rand.NewChaCha8([32]byte{}), 0, nil, []roster.Index{1, 2, 1})
 	var ids []onion.HeaderID
 	for range 2 {
 		sealed, err := sender.Seal(nil, strings.NewReader(""), 1, nil, []byte("key"))
@@ -46,8 +48,52 @@ func TestPreparedAgreementSealsOneHeaderWithoutRandomness(t *testing.T) {
 	if _, err := sender.Seal(nil, strings.NewReader(""), 1, nil, nil); err == nil {
 		t.Error("a third header was sealed with two agreements and no randomness")
 	}
-	sender.PrepareSeals(nil, nil)
+	sender.PrepareSeals(nil, 0, nil, nil)
 	if _, err := sender.Seal(nil, strings.NewReader(""), 2, nil, nil); err == nil {
 		t.Error("a discarded agreement has sealed a header")
+	}
+}
+
+func buildAssociatedData(round uint64, layer, bodyDigest byte) []byte {
+	return append(binary.BigEndian.AppendUint64(make([]byte, len(keys.NetworkID{})), round), layer, bodyDigest)
+}
+
+func TestOnlyAFirstHopGetsAReusedAgreementAndOnlyFor64Rounds(t *testing.T) {
+	network := rostertest.NewNetwork(t, memberCount, nil)
+	sender, recipient := onion.NewHeaderCipher(network.Roster, network.Keys[0].Onion), onion.NewHeaderCipher(network.Roster, network.Keys[1].Onion)
+	sender.PrepareSeals(rand.NewChaCha8([32]byte{}), 64, []roster.Index{1}, nil)
+	var headers [][]byte
+	for _, data := range [][]byte{buildAssociatedData(64, 1, 0), buildAssociatedData(64, 1, 1), buildAssociatedData(127, 1, 0)} {
+		sealed, err := sender.Seal(nil, strings.NewReader(""), 1, data, []byte("body key"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		// A restarted first hop has no secret of an earlier header.
+		for _, opener := range []onion.HeaderCipher{recipient, onion.NewHeaderCipher(network.Roster, network.Keys[1].Onion)} {
+			if opened, err := opener.Open(data, sealed); string(opened) != "body key" {
+				t.Errorf("the header opens to %q with the error %v", opened, err)
+			}
+		}
+		for _, earlier := range headers {
+			if bytes.Equal(earlier[:8], sealed[:8]) || bytes.Equal(earlier[keys.Size:][:8], sealed[keys.Size:][:8]) {
+				t.Error("two headers have the same prefix or key stream")
+			}
+			if _, err := recipient.Open(data, earlier); err == nil {
+				t.Error("a header opens with another's associated data")
+			}
+		}
+		for index := range sealed {
+			changed := bytes.Clone(sealed)
+			changed[index] ^= 0x80
+			if _, err := recipient.Open(data, changed); err == nil {
+				t.Errorf("a header opens with byte %d changed", index)
+			}
+		}
+		headers = append(headers, sealed)
+	}
+	for name, data := range map[string][]byte{"layer 2": buildAssociatedData(64, 2, 0), "round 128": buildAssociatedData(128, 1, 0)} {
+		if _, err := sender.Seal(nil, strings.NewReader(""), 1, data, nil); err == nil {
+			t.Errorf("a header of %s was sealed without a new ephemeral key", name)
+		}
 	}
 }

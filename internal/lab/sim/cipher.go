@@ -44,7 +44,7 @@ func (fast *fastCipher) bindData(recipient roster.Index, prefix, associatedData 
 	return fast.scratch
 }
 
-func (*fastCipher) PrepareSeals(io.Reader, []roster.Index) {}
+func (*fastCipher) PrepareSeals(io.Reader, uint64, []roster.Index, []roster.Index) {}
 
 func (fast *fastCipher) Seal(output []byte, random io.Reader, recipient roster.Index, associatedData, plaintext []byte) ([]byte, error) {
 	prefix := slices.Grow(output[:0], onion.HeaderOverhead+len(plaintext))[:fastPrefixSize]
