@@ -78,6 +78,8 @@ func Run(parent context.Context, options Options) (Report, error) {
 func (options Options) editRoster(parameters *roster.Parameters, _ []roster.Member) {
 	*parameters = roster.NewDefaultParameters(MemberCount)
 	parameters.MinPoolSize = minPoolSize
+	// A relay would archive half of the tips here, and one in 1,700 among MemberCount.
+	parameters.ArchiveS = 0
 	// The injected tips have no tokens.
 	parameters.MaxBroadcastRate = max(parameters.MaxBroadcastRate, uint32(min(2*options.Rate, maxRosterRate)))
 }
