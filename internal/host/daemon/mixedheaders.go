@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"treecast/internal/core/relay"
 	"treecast/internal/host/diskio"
+	"treecast/internal/host/wait"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 	headerQueueCapacity = 1024
 	// The file grows by headerFileStepSize zeros at once, because a sync that changes its size also writes the file system's journal.
 	headerFileStepSize = 64 << 10
-	// headerSyncInterval is the least time between two syncs. The file needs them, because a power
+	// headerSyncInterval is the time between two syncs. The file needs them, because a power
 	// failure is also the likeliest cause of a clock that has stepped back.
 	headerSyncInterval = time.Second
 )
@@ -56,25 +58,22 @@ func (file *headerFile) readHeaders() (prefixes []relay.HeaderPrefix) {
 	return prefixes
 }
 
-// writeQueued appends the batches of queue until ctx has ended and queue is empty.
+// writeQueued appends and syncs the batches of queue once per headerSyncInterval, and when ctx ends. A write for each batch would wake three threads.
 func (file *headerFile) writeQueued(ctx context.Context, queue <-chan []relay.HeaderPrefix) {
-	var syncTime time.Time
-	var syncDue <-chan time.Time
-	for ctx.Err() == nil || len(queue) > 0 {
-		select {
-		case <-ctx.Done():
-		case <-syncDue:
-			syncTime, syncDue = time.Now(), nil
-			file.recordResult(file.syncHeaders())
-		case prefixes := <-queue:
-			if err := file.appendHeaders(prefixes); err != nil {
-				file.recordResult(err)
-			} else if syncDue == nil {
-				syncDue = time.After(headerSyncInterval - time.Since(syncTime))
-			}
+	for isLast := false; !isLast; {
+		isLast = wait.SleepAligned(ctx, headerSyncInterval) != nil
+		if len(queue) == 0 {
+			continue
 		}
+		var err error
+		for range len(queue) {
+			err = cmp.Or(err, file.appendHeaders(<-queue))
+		}
+		file.recordResult(cmp.Or(err, file.syncHeaders()))
 	}
-	file.recordResult(errors.Join(file.syncHeaders(), file.close()))
+	if err := file.close(); err != nil {
+		file.recordResult(err)
+	}
 }
 
 func (file *headerFile) recordResult(err error) {

@@ -45,7 +45,7 @@ func TestHeaderFileSurvivesATornEntryAndRotates(t *testing.T) {
 
 func TestHeaderFileSurvivesAPowerFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files, queue := disktest.NewFileSystem(), make(chan []relay.HeaderPrefix)
+		files, queue := disktest.NewFileSystem(), make(chan []relay.HeaderPrefix, headerQueueCapacity)
 		file := &headerFile{files: files, path: "cells", logger: slog.New(slog.DiscardHandler)}
 		defer startWorker(func(ctx context.Context) { file.writeQueued(ctx, queue) })()
 		var expected []relay.HeaderPrefix
@@ -53,13 +53,13 @@ func TestHeaderFileSurvivesAPowerFailure(t *testing.T) {
 			expected = append(expected, relay.HeaderPrefix(index+1))
 			queue <- expected[index:]
 			time.Sleep(headerSyncInterval / 10)
+			synctest.Wait()
 		}
-		synctest.Wait()
 		survivor := files.Clone()
 		survivor.ModifyFile(file.path, func([]byte) []byte { return files.Durable[file.path].Durable })
 		actual, syncCount := (&headerFile{files: survivor, path: file.path}).readHeaders(), files.GetCounts()[disktest.OperationSync]
-		if !slices.Equal(actual, expected) || syncCount != 4 || len(survivor.Cached[file.path].Cached) != headerFileStepSize {
-			t.Errorf("read %v after %d syncs; expected %v after 4, in a file that has grown once", actual, syncCount, expected)
+		if !slices.Equal(actual, expected) || syncCount != 3 || len(survivor.Cached[file.path].Cached) != headerFileStepSize {
+			t.Errorf("read %v after %d syncs; expected %v after 3, in a file that has grown once", actual, syncCount, expected)
 		}
 	})
 }
