@@ -52,6 +52,9 @@ func newStreamSocket(connection *net.TCPConn) (streamSocket, error) {
 }
 
 func (socket descriptor) readAvailable(buffer []byte) (int, error) {
+	// The read would otherwise send an acknowledgment, which can instead join a frame of the next 40 ms. Linux resets the option.
+	var isQuickAck int32
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(socket), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuickAck)), unsafe.Sizeof(isQuickAck), 0)
 	size, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(socket), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 	if size == 0 && errno == 0 {
 		return 0, io.EOF
