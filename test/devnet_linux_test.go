@@ -16,7 +16,7 @@ import (
 	"treecast/internal/host/devnet"
 )
 
-func startCommand(t *testing.T, arguments ...string) *exec.Cmd {
+func startCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
 	command := exec.Command("treecast", arguments...)
 	command.Stdout, command.Stderr = t.Output(), t.Output()

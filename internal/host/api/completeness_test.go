@@ -62,7 +62,7 @@ func TestWatchCountsAnEarlyAmendmentWithItsTip(t *testing.T) {
 		{client.Annotation{AuthorKey: "b", AcceptsReplies: true}, "airport", 0},
 		{client.Annotation{AuthorKey: "a", AcceptsReplies: true}, "harbor", 2},
 	} {
-		watch.countMessage(inboxlog.Entry{Annotation: &inboxlog.Annotation{Annotation: step.annotation}}, query.NewDocument([]byte(step.text)))
+		watch.countMessage(inboxlog.Entry{Annotation: &inboxlog.Annotation{Annotation: step.annotation}}, parsed.MatchesPayload([]byte(step.text)))
 		if watch.matches.count != step.expectedCount {
 			t.Errorf("after %+v, the count is %d", step, watch.matches.count)
 		}

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/kept"
+	"treecast/internal/host/matchcache"
 	"treecast/internal/host/query"
 	"treecast/internal/host/store"
 	"treecast/internal/host/watchkeeper"
@@ -27,6 +28,7 @@ type WatchStorage interface {
 	ListWatches() ([]store.Watch, error)
 	PutWatch(watch store.Watch) error
 	RemoveWatch(watch store.Watch) (existed bool, err error)
+	GetMatchCache() *matchcache.Cache
 }
 
 // parsedWatch is a stored watch and its count of new matches, which exists only in memory.
@@ -58,12 +60,12 @@ func (total matchCount) add(other matchCount) matchCount {
 // maxEarlyAuthorCount is the least number of authors whose early amendments a watch remembers.
 const maxEarlyAuthorCount = 1024
 
-// countMessage takes an entry that follows countedCursor, with its document.
-func (watch *parsedWatch) countMessage(entry inboxlog.Entry, document *query.Document) {
+// countMessage takes an entry that follows countedCursor, and whether its own text matches.
+func (watch *parsedWatch) countMessage(entry inboxlog.Entry, isMatch bool) {
 	annotation, match := cmp.Or(entry.Annotation, &inboxlog.Annotation{}), matchCount{1, entry.Cursor}
 	early, _ := watch.earlyCounts.Get(annotation.AuthorKey)
 	switch {
-	case watch.MatchesMessage(entry, document):
+	case isMatch:
 		if watch.matches = watch.matches.add(match); annotation.AcceptsReplies && early.count > 0 {
 			watch.matches = watch.matches.add(early)
 			watch.earlyCounts.Set(annotation.AuthorKey, matchCount{})
@@ -86,8 +88,8 @@ type watchTable struct {
 	removals removalCounter
 	// watches is nil until the first use. Streams read it without waiting for a write.
 	watches atomic.Pointer[[]*parsedWatch]
-	// unexcluded selects what no exclusion matches. It is set before watches.
-	unexcluded atomic.Pointer[query.Query]
+	// rules has the same watches in the same order. It is set before watches.
+	rules atomic.Pointer[watchkeeper.RuleSet]
 	// stored is the list from which both were parsed.
 	stored []store.Watch
 }
@@ -97,7 +99,7 @@ func (table *watchTable) getUnexcludedQuery() query.Query {
 	if _, err := table.getWatches(); err != nil {
 		return query.Query{}
 	}
-	return *table.unexcluded.Load()
+	return table.rules.Load().Unexcluded
 }
 
 func listExclusions(stored []store.Watch) []store.Watch {
@@ -123,14 +125,14 @@ func (table *watchTable) reloadLocked() (watches []*parsedWatch, err error) {
 	if previous != nil && slices.Equal(storedWatches, table.stored) {
 		return *previous, nil
 	}
-	rules, unexcluded, err := watchkeeper.ParseRules(storedWatches)
+	rules, err := watchkeeper.ParseRules(storedWatches)
 	if err != nil {
 		return nil, err
 	}
 	if previous == nil || !slices.Equal(listExclusions(storedWatches), listExclusions(table.stored)) {
 		previous = new([]*parsedWatch)
 	}
-	for _, rule := range rules {
+	for _, rule := range rules.Rules {
 		watch, _ := findWatch(*previous, rule.Name)
 		if watch == nil || watch.Watch != rule.Watch {
 			watch = &parsedWatch{Rule: rule, collection: kept.GetWatchCollection(rule.Name), countedCursor: rule.SeenCursor}
@@ -141,7 +143,7 @@ func (table *watchTable) reloadLocked() (watches []*parsedWatch, err error) {
 		watches = append(watches, watch)
 	}
 	table.stored = storedWatches
-	table.unexcluded.Store(&unexcluded)
+	table.rules.Store(rules)
 	table.watches.Store(&watches)
 	return watches, nil
 }
@@ -222,12 +224,17 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 // countBatch counts the entries that follow the earliest countedCursor.
 func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err error) {
 	earliest := slices.MinFunc(watches, func(a, b *parsedWatch) int { return inboxlog.CompareCursors(a.countedCursor, b.countedCursor) })
-	batch, err := readBatch(table.storage, earliest.countedCursor)
+	entries, nextCursor, err := table.storage.ReadEntries(earliest.countedCursor, batchEntryCount)
 	if err != nil {
 		return false, err
 	}
-	entries, nextCursor, documents := batch.entries, batch.nextCursor, batch.getDocuments()
-	for _, watch := range watches {
+	matches := make([]matchcache.Set, len(entries))
+	for index, entry := range entries {
+		if entry.Gap == nil {
+			matches[index] = table.rules.Load().FindMatches(table.storage.GetMatchCache(), entry)
+		}
+	}
+	for watchIndex, watch := range watches {
 		if inboxlog.CompareCursors(watch.countedCursor, nextCursor) >= 0 {
 			continue
 		}
@@ -244,7 +251,7 @@ func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err e
 			case entry.Gap != nil: // Any member can cause a gap in a channel of its own.
 				watch.hasGap = watch.hasGap || !entry.Gap.Missed.HasTag()
 			default:
-				watch.countMessage(entry, documents[index])
+				watch.countMessage(entry, matches[index].Contains(watchIndex))
 			}
 		}
 		watch.countedCursor = nextCursor

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/host/diskio"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/kept"
+	"treecast/internal/host/matchcache"
 	"treecast/internal/host/outboxfile"
 	"treecast/internal/host/searchindex"
 )
@@ -37,6 +38,7 @@ type Store struct {
 	// Kept has the messages that are kept apart from the log. keptMutex keeps a removed watch from getting further ones.
 	Kept      *kept.Store
 	keptMutex sync.Mutex
+	matches   matchcache.Cache
 
 	// mutex serializes Close and the outbox's I/O.
 	mutex    sync.Mutex

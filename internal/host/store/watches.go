@@ -10,11 +10,12 @@ import (
 	"treecast/internal/host/diskformat"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/kept"
+	"treecast/internal/host/matchcache"
 	"treecast/internal/host/query"
 )
 
 // maxWatchCount bounds the work of counting the matches of one message. It includes the exclusions.
-const maxWatchCount = 256
+const maxWatchCount = 64 * len(matchcache.Set{})
 
 var watchesFormat = diskformat.Format{Magic: "TCwatch\n", Version: 2}
 
@@ -114,6 +115,9 @@ func (store *Store) KeepMatches(entries map[string][]inboxlog.Entry, coverages m
 	}
 	return store.Kept.ExtendCoverages(additions)
 }
+
+// GetMatchCache returns the one cache of the watches' matches in the log.
+func (store *Store) GetMatchCache() *matchcache.Cache { return &store.matches }
 
 // GetKeptStore returns Kept.
 func (store *Store) GetKeptStore() *kept.Store { return store.Kept }

@@ -2,10 +2,12 @@ package watchkeeper
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"strings"
 
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/matchcache"
 	"treecast/internal/host/query"
 	"treecast/internal/host/store"
 )
@@ -19,42 +21,63 @@ type Rule struct {
 	TipID *message.ID
 }
 
-// MatchesMessage takes a message with its document.
-func (rule *Rule) MatchesMessage(entry inboxlog.Entry, document *query.Document) bool {
-	return rule.Selection.MatchesDocument(document) || rule.TipID != nil && *rule.TipID == entry.Message.ID()
-}
-
 // GetDigest is the kept.Coverage.RuleDigest of the watch. A later exclusion, or its removal, leaves what was kept complete as it was.
 func (rule *Rule) GetDigest() [16]byte {
 	digest := sha256.Sum256(append([]byte{byte(rule.Syntax)}, rule.Query...))
 	return [16]byte(digest[:])
 }
 
-// matchesEntry takes a message and its document. An amendment also matches by its tip.
-func (rule *Rule) matchesEntry(entry inboxlog.Entry, document *query.Document) bool {
-	return rule.MatchesMessage(entry, document) || entry.Annotation != nil && entry.Annotation.TipID != "" && rule.Selection.MatchesPayload(entry.Annotation.TipText)
+// RuleSet is the parsed form of all stored watches and exclusions. It is immutable.
+type RuleSet struct {
+	// Rules are the watches in their stored order.
+	Rules []Rule
+	// Unexcluded selects the payloads that match no exclusion.
+	Unexcluded query.Query
+	version    matchcache.Version
 }
 
-// ParseRules returns the rules of the stored watches that are no exclusions, and the query of the payloads that match no exclusion.
-func ParseRules(stored []store.Watch) (rules []Rule, unexcluded query.Query, err error) {
+// ParseRules returns the rules of stored.
+func ParseRules(stored []store.Watch) (*RuleSet, error) {
 	var exclusions []query.Query
+	set, digest := &RuleSet{}, sha256.New()
 	for _, watch := range stored {
 		parsed, err := query.ParseStored(watch.Query, watch.Syntax)
 		if err != nil {
-			return nil, query.Query{}, err
+			return nil, err
 		}
-		if watch.IsExclusion {
+		if _, _ = fmt.Fprintf(digest, "%q %d %t\n", watch.Query, watch.Syntax, watch.IsExclusion); watch.IsExclusion {
 			exclusions = append(exclusions, parsed)
-		} else {
-			rules = append(rules, Rule{Watch: watch, Selection: parsed})
-			if id, err := message.ParseID(strings.TrimSpace(watch.Query)); err == nil {
-				rules[len(rules)-1].TipID = &id
-			}
+			continue
+		}
+		rule := Rule{Watch: watch, Selection: parsed}
+		if id, err := message.ParseID(strings.TrimSpace(watch.Query)); err == nil {
+			rule.TipID = &id
+		}
+		set.Rules = append(set.Rules, rule)
+	}
+	set.Unexcluded, set.version = query.MatchNone(exclusions...), matchcache.Version(digest.Sum(nil))
+	for index := range set.Rules {
+		set.Rules[index].Selection = query.MatchAll(set.Rules[index].Selection, set.Unexcluded)
+	}
+	return set, nil
+}
+
+// FindMatches returns the indexes of the rules that a message matches by its own text or ID.
+func (set *RuleSet) FindMatches(cache *matchcache.Cache, entry inboxlog.Entry) (matches matchcache.Set) {
+	_, next := inboxlog.SplitCursor(entry.Cursor)
+	// An amendment stays out of the cache, so that the keeper reads it and tests its tip.
+	isCacheable := next > 0 && (entry.Annotation == nil || entry.Annotation.Kind == "")
+	if cached, exists := cache.GetMatches(set.version, next-1); isCacheable && exists {
+		return cached
+	}
+	document := query.NewDocument(entry.GetPayload())
+	for index := range set.Rules {
+		if rule := &set.Rules[index]; rule.Selection.MatchesDocument(document) || rule.TipID != nil && *rule.TipID == entry.Message.ID() {
+			matches.Add(index)
 		}
 	}
-	unexcluded = query.MatchNone(exclusions...)
-	for index := range rules {
-		rules[index].Selection = query.MatchAll(rules[index].Selection, unexcluded)
+	if isCacheable {
+		cache.PutMatches(set.version, next-1, matches)
 	}
-	return rules, unexcluded, nil
+	return matches
 }

@@ -29,7 +29,7 @@ func (keeper *Keeper) KeepSearchResults(ctx context.Context, entries []inboxlog.
 	}
 	var matches matchSet
 	for _, entry := range annotated {
-		keeper.addMatches(&matches, []Rule{{Selection: selection}}, entry)
+		keeper.addMatches(&matches, &RuleSet{Rules: []Rule{{Selection: selection}}}, entry)
 	}
 	results := slices.DeleteFunc(matches.entries[""], func(entry inboxlog.Entry) bool {
 		_, isLogged, _ := keeper.log.Store.FindEntry(entry.Message.ID()) // After an error, a search finds it twice.

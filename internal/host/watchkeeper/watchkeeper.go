@@ -13,7 +13,7 @@ import (
 	"treecast/internal/host/conversation"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/kept"
-	"treecast/internal/host/query"
+	"treecast/internal/host/matchcache"
 )
 
 const (
@@ -39,13 +39,12 @@ func New(log *conversation.Log, isHidden func(inboxlog.Entry) bool, logger *slog
 	return keeper
 }
 
-func (keeper *Keeper) readRules() ([]Rule, error) {
+func (keeper *Keeper) readRules() (*RuleSet, error) {
 	stored, err := keeper.log.ListWatches()
 	if err != nil {
 		return nil, err
 	}
-	rules, _, err := ParseRules(stored)
-	return rules, err
+	return ParseRules(stored)
 }
 
 // matchSet has the matches of each watch, by its name.
@@ -55,14 +54,15 @@ type matchSet struct {
 	count int
 }
 
-func (keeper *Keeper) addMatches(matches *matchSet, rules []Rule, entry inboxlog.Entry) {
-	if len(rules) == 0 || keeper.isHidden(entry) {
+func (keeper *Keeper) addMatches(matches *matchSet, rules *RuleSet, entry inboxlog.Entry) {
+	if len(rules.Rules) == 0 || keeper.isHidden(entry) {
 		return
 	}
 	runtime.Gosched() // A node has one processor, and its relay must not wait for a scan.
-	document, isMatch := query.NewDocument(entry.GetPayload()), false
-	for index := range rules {
-		if rule := &rules[index]; rule.matchesEntry(entry, document) {
+	ownMatches, isMatch := rules.FindMatches(keeper.log.GetMatchCache(), entry), false
+	amendsStoredTip := entry.Annotation != nil && entry.Annotation.TipID != ""
+	for index := range rules.Rules {
+		if rule := &rules.Rules[index]; ownMatches.Contains(index) || amendsStoredTip && rule.Selection.MatchesPayload(entry.Annotation.TipText) {
 			if matches.entries == nil {
 				matches.entries = map[string][]inboxlog.Entry{}
 			}
@@ -80,9 +80,10 @@ func (keeper *Keeper) keepEntries(ctx context.Context, first, end inbox.Position
 		return nil
 	}
 	rules, err := keeper.readRules()
-	if err == nil && len(rules) > 0 {
-		err = keeper.keepRange(ctx, rules, keeper.log.FormatCursor(first), keeper.log.FormatCursor(end))
+	if err == nil && len(rules.Rules) > 0 {
+		err = keeper.keepRange(ctx, rules, first, end)
 	}
+	keeper.log.GetMatchCache().RemoveBefore(end)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -92,10 +93,26 @@ func (keeper *Keeper) keepEntries(ctx context.Context, first, end inbox.Position
 	return nil
 }
 
-func (keeper *Keeper) keepRange(ctx context.Context, rules []Rule, from, until string) error {
+// countCandidates returns the number of consecutive positions from first on, up to a batch, that are not known to match no rule.
+func (keeper *Keeper) countCandidates(rules *RuleSet, first inbox.Position) (count int) {
+	for ; count < batchEntryCount; count++ {
+		if matches, exists := keeper.log.GetMatchCache().GetMatches(rules.version, first+inbox.Position(count)); exists && matches == (matchcache.Set{}) {
+			break
+		}
+	}
+	return count
+}
+
+func (keeper *Keeper) keepRange(ctx context.Context, rules *RuleSet, first, end inbox.Position) error {
 	var matches matchSet
-	for cursor := from; inboxlog.CompareCursors(cursor, until) < 0; {
-		entries, nextCursor, err := keeper.log.ReadEntries(cursor, batchEntryCount)
+	from, until := keeper.log.FormatCursor(first), keeper.log.FormatCursor(end)
+	for position := first; position < end; {
+		count := keeper.countCandidates(rules, position)
+		if count == 0 {
+			position++
+			continue
+		}
+		entries, nextCursor, err := keeper.log.ReadEntries(keeper.log.FormatCursor(position), count)
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
@@ -108,7 +125,7 @@ func (keeper *Keeper) keepRange(ctx context.Context, rules []Rule, from, until s
 				from = entry.Cursor
 			}
 		}
-		if cursor = nextCursor; matches.count >= maxPendingCount {
+		if _, position = inboxlog.SplitCursor(nextCursor); matches.count >= maxPendingCount {
 			if err := keeper.log.KeepMatches(matches.entries, nil); err != nil {
 				return err
 			}
@@ -116,7 +133,7 @@ func (keeper *Keeper) keepRange(ctx context.Context, rules []Rule, from, until s
 		}
 	}
 	coverages := map[string]kept.Coverage{}
-	for _, rule := range rules {
+	for _, rule := range rules.Rules {
 		coverages[rule.Name] = kept.Coverage{RuleDigest: rule.GetDigest(), From: from, Until: until}
 	}
 	return keeper.log.KeepMatches(matches.entries, coverages)
