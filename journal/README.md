@@ -124,11 +124,13 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Restoring the operator's backup](restoring-a-backup.md)
 - [The rosters' log of revocations](revocation-log.md)
 - [Roster updates](roster-updates.md)
+- [Following a beat: whole words, languages, copies and kept matches](beats.md)
 - [The search index](search-index.md)
 - [What a sender is told](submission-answers.md)
 - [Safe defaults: consent, uptime and withdrawn text](safe-defaults.md)
 - [The web inbox and the reading paths](web-inbox.md)
 - [Forwarding to a webhook](webhook-forwarding.md)
+- [Forwarding at the peak rate, chat templates and notifications](chat-and-notifications.md)
 
 ## Tests and reviews
 

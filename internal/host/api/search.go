@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -41,6 +42,9 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	encoder := filter.newEncoder()
 	var results searchResults
 	buffer, scannedSize, isVisiting := []byte(`{"messages":[`), 0, true
+	// These are the last match of MayMatch, whose language Visit need not detect again.
+	var matchedTag message.Tag
+	var matchedPayload []byte
 	search := inboxlog.Search{
 		Until:         query.Get("until"),
 		ReorderUntil:  query.Get("reorder_until"),
@@ -51,10 +55,15 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 			if scannedSize += size; scannedSize%yieldSize < size {
 				runtime.Gosched()
 			}
-			return scannedSize >= maxScannedSize || filter.matchesMessage(tag, payload)
+			isMatch := scannedSize < maxScannedSize && filter.matchesMessage(tag, payload)
+			if isMatch {
+				matchedTag, matchedPayload = tag, append(matchedPayload[:0], payload...)
+			}
+			return isMatch || scannedSize >= maxScannedSize
 		},
 		Visit: func(entry inboxlog.Entry) bool {
-			if filter.matchesEntry(entry) {
+			isKnownMatch := entry.Gap == nil && entry.Message.Tag() == matchedTag && bytes.Equal(entry.GetPayload(), matchedPayload)
+			if isKnownMatch || filter.matchesEntry(entry) {
 				results.addEntry(entry)
 			}
 			isVisiting = results.count < limit && results.skipCount < maxSkipsPerSearch && scannedSize < maxScannedSize
