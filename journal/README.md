@@ -53,6 +53,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [The leak budget and the channel limit](leak-budget.md)
 - [Which single tips need a window, and who gets the next tree](linkable-tips.md)
 - [One-round trees](one-round-trees.md)
+- [The search for a better tree](tree-search.md)
 - [A budget for series of single tips](series-budget.md)
 - [Merging, delaying, or both](merging-or-delaying.md)
 - [A failed attempt points at its sender](missed-attempts.md)

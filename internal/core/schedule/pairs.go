@@ -26,11 +26,11 @@ func (schedule *Schedule) getPair(round uint64, layer, offset int) []roster.Inde
 	return []roster.Index{schedule.GetPoolMember(round, layer, offset&^1), schedule.GetPoolMember(round, layer, offset|1)}
 }
 
-// samplePairs returns the twins of each pair in sequence. Where group allows, they include neither the sender nor one of parents.
+// samplePairs returns the twins of each pair in sequence. Where group allows, they include none of parents.
 func (sampler *Sampler) samplePairs(layer int, parents []roster.Index, group Group) (children []roster.Index) {
 	skipShare := sampler.getSkipShare(layer, group)
 	isTaken := func(twin roster.Index) bool {
-		return twin == sampler.sender || slices.Contains(parents, twin) || slices.Contains(children, twin)
+		return slices.Contains(parents, twin) || slices.Contains(children, twin)
 	}
 	for sampleCount := 1; len(children) < roster.PairSize*sampler.schedule.members.Parameters.Fanout.ChildCount(layer-1); sampleCount++ {
 		offset := group.GetOffset(sampler.random.IntN(group.Size))

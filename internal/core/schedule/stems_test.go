@@ -3,6 +3,7 @@ package schedule_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"treecast/internal/core/schedule"
@@ -30,5 +31,38 @@ func TestCoverFillsTheBatchesOfThinnedLayers(t *testing.T) {
 		if math.Abs(share/expected-1) > 0.05 || math.Abs(batchSize/4-1) > 0.15 {
 			t.Errorf("layer %d has %.3f of the cover, in batches of %.1f; expected %.3f and 4", index+1, share, batchSize, expected)
 		}
+	}
+}
+
+func TestSenderDrawsItselfAsALaterRelay(t *testing.T) {
+	const memberCount, treeCount = 40, 2000
+	duties, random, counts := newPairSchedule(t, memberCount), rand.New(rand.NewPCG(1, 1)), [2]int{}
+	for index := range treeCount {
+		sender := roster.Index(index % memberCount)
+		sampler := duties.NewSampler(random, firstRound, sender, nil)
+		pair := sampler.SampleMergeRelays()
+		route := append(sampler.SampleStem(sampler.SampleChildren(1, sender)[0], pair)[1:], pair...)
+		for offset := range counts {
+			if slices.Contains(route, (sender+roster.Index(offset))%memberCount) {
+				counts[offset]++
+			}
+		}
+	}
+	if counts[0] < counts[1]*8/10 {
+		t.Errorf("%d routes have their sender, and %d another member; expected about as many", counts[0], counts[1])
+	}
+}
+
+// The model takes the leaves' share of colluders from the eligible share.
+func TestMonitorThatEmptiesOnlyTheLeafPoolIsCharged(t *testing.T) {
+	const memberCount = 4000
+	duties := schedule.New(rostertest.NewNetwork(t, memberCount, nil).Roster)
+	leafLayer, isAbsent := duties.Roster().Parameters.Fanout.LayerCount(), map[roster.Index]bool{}
+	for offset := 0; offset < duties.GetPoolSize(leafLayer); offset += 3 {
+		isAbsent[duties.GetPoolMember(firstRound, leafLayer, offset)] = true
+	}
+	absence := newAbsence(memberCount, func(member roster.Index) bool { return isAbsent[member] })
+	if share := duties.NewSampler(rand.New(rand.NewPCG(1, 1)), firstRound, 0, absence).GetMeanEligibleShare(); share > 0.88 {
+		t.Errorf("with a third of the leaves left out, the eligible share is %.3f; expected at most 0.88", share)
 	}
 }

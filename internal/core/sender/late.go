@@ -92,8 +92,11 @@ func (a *account) chargeTokenSplit(now clock.Local) {
 	a.tokenSplit = tokenSplit{}
 }
 
-// chargeSplit charges each channel that has started a burst since from.
+// chargeSplit charges each channel that has started a burst since from, and the run if one of its tips has.
 func (a *account) chargeSplit(from clock.Local) {
+	if run := &a.series.run; run.tipCount > 0 && run.chargedAt >= from {
+		run.bits += evenSplitBits
+	}
 	isCharged := map[message.Tag]bool{}
 	for _, sent := range a.store.List() {
 		if tag := sent.Receipt.Tag; sent.burstStartedAt >= from && sent.isAnonymous() && !isCharged[tag] {

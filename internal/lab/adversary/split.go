@@ -20,8 +20,9 @@ import (
 // Under the behavior split, a corrupt directory signs a bitmap for every round. Colluders
 // give it to one in adversary.count of their neighbors at the instant at which that round
 // starts, so the others get it too late. It and its predecessor leave out different leaves and
-// parents of leaves, so a message's route shows which one its sender had. Without a stolen key for the second
-// signature, the directory proposes each bitmap to one other directory, around the last instant at which that accepts it.
+// parents of leaves, so a message's route shows which one its sender had. So does the round of a retry, because every
+// second bitmap extends the slots by adversary.delay_ms. Without a stolen key for the second signature,
+// the directory proposes each bitmap to one other directory, around the last instant at which that accepts it.
 const (
 	defaultSplitDivisor = 2
 	// markedShare of the last two pools and the offline relays are within the fault bound.
@@ -140,14 +141,13 @@ func (directory *splitDirectory) buildFindings(now clock.Local, epoch chain.Epoc
 func (directory *splitDirectory) signBitmap(findings availability.Findings, round uint64) *availability.Bitmap {
 	members := directory.config.Roster
 	findings.IssuedAt, findings.HopSuccess = directory.duties.GetRoundStart(round).Add(-availability.ActivationDelay), splitHopSuccess
-	// It is the new bitmap in this round, and the old one in the next.
-	for age := range uint64(2) {
-		layerCount := members.Parameters.Fanout.LayerCount()
-		for layer := max(layerCount-1, 1); layer <= layerCount; layer++ {
-			for offset := range directory.duties.GetPoolSize(layer) {
-				if relay := directory.duties.GetPoolMember(round+age, layer, offset); uint64(hashToShare(relay, ^(round+age))/markedShare) == age {
-					findings.Absent = append(findings.Absent, relay)
-				}
+	findings.SlotExtension = time.Duration(round%2) * directory.adversary.Settings.Delay.Duration()
+	// Consecutive rounds have the same pools, so their bitmaps leave out different parts of them.
+	layerCount := members.Parameters.Fanout.LayerCount()
+	for layer := max(layerCount-1, 1); layer <= layerCount; layer++ {
+		for offset := range directory.duties.GetPoolSize(layer) {
+			if relay := directory.duties.GetPoolMember(round, layer, offset); uint64(hashToShare(relay, 0)/markedShare) == round%2 {
+				findings.Absent = append(findings.Absent, relay)
 			}
 		}
 	}

@@ -47,7 +47,9 @@ type latencyModel struct {
 	fixedSeconds float64
 	// serviceSeconds is the mean time for which one broadcast occupies its sender.
 	serviceSeconds float64
-	senders        []senderGroup
+	// splitsTrees: two broadcasts leave in that time.
+	splitsTrees bool
+	senders     []senderGroup
 }
 
 // Traffic is the kind of broadcast whose latency is asked for.
@@ -93,6 +95,7 @@ func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latenc
 	model.pauseRounds = int(retrySeconds/model.roundSeconds + 1e-9)
 	model.fixedSeconds = releaseSeconds + design.Network.GossipSeconds
 	model.serviceSeconds = model.roundSeconds * design.computeMeanAttemptCount(adversaryDrops) / float64(parameters.TreesPerRound)
+	model.splitsTrees = parameters.CanSplitTrees() && traffic != TrafficChannel
 	model.senders = groupSenders(design.Network)
 	return model
 }
@@ -120,6 +123,10 @@ func (model latencyModel) computeWaitTail(seconds float64) (tail float64) {
 	for _, group := range model.senders {
 		utilization := min(1, group.senderRate*model.serviceSeconds)
 		queuedShare, reachedShare := utilization/(2-utilization), 1.0
+		if model.splitsTrees { // At a low rate, two earlier broadcasts arrive in the same round with a sixth of its square.
+			utilization = min(1, group.senderRate*model.serviceSeconds/2)
+			queuedShare = 2 * utilization * utilization / (3 - utilization)
+		}
 		for slackSeconds := seconds; slackSeconds > 0 && reachedShare > 1e-9; slackSeconds -= model.serviceSeconds {
 			tail += group.trafficShare * reachedShare * (1 - queuedShare) * max(0, 1-slackSeconds/model.roundSeconds)
 			reachedShare *= queuedShare

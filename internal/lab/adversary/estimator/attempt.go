@@ -34,6 +34,8 @@ type attempt struct {
 	dropScores []float32
 	split      splitEvidence
 	arrival    arrival
+	// isMarked: only one twin of an honest pair of leaves released the message.
+	isMarked bool
 	// joint is the only evidence of a tree with a merge. It is nil if the release has no link to the merge.
 	joint packedScores
 }
@@ -92,7 +94,8 @@ func (view *network) traceMergedRound(roundIndex int, spreads []spread) (map[int
 			if len(cells) > 0 && view.mergeLayer == view.fanout.LayerCount() {
 				traced.split.addMergeParents(cells[0])
 			}
-			traced.joint = model.scoreRelease(model.seedLeaves(cells, &evidence))
+			traced.isMarked = len(cells) == 0 && model.isReleaseMarked(&evidence)
+			traced.joint = model.scoreRelease(model.seedLeaves(cells, &evidence), traced.isMarked)
 			attempts[index] = traced
 		}
 	}

@@ -57,7 +57,7 @@ var definitions = []definition{
 	{name: "continuation_time", evidence: []evidenceKind{evidenceContinuation}},
 	{name: "crash_time", evidence: append([]evidenceKind{evidenceCrash}, soundEvidence...)},
 	{name: "missed_attempt", evidence: append([]evidenceKind{evidenceMissedAttempts}, soundEvidence...)},
-	{name: "split_view", evidence: append([]evidenceKind{evidenceSplits, evidenceMissedAttempts}, soundEvidence...)},
+	{name: "split_view", evidence: append([]evidenceKind{evidenceSplits, evidenceSlotExtensions, evidenceMissedAttempts}, soundEvidence...)},
 	{name: "late_acceptance", evidence: append([]evidenceKind{evidencePostponements, evidenceMissedAttempts}, soundEvidence...)},
 	{name: "late_copies", evidence: append([]evidenceKind{evidenceMissedAttempts}, countingEvidence...)},
 	{name: "signed_hour", evidence: append([]evidenceKind{evidenceSignedHour, evidenceCrash}, countingEvidence...)},
@@ -74,6 +74,8 @@ var definitions = []definition{
 	{name: "arrival_pattern", evidence: []evidenceKind{evidenceArrivalPattern, evidenceAllAttempts}},
 	{name: "linked_tips", evidence: []evidenceKind{evidenceLinkedTips}},
 	{name: "tree_rate", evidence: append([]evidenceKind{evidenceTreeRate}, countingEvidence...)},
+	{name: "twin_mark", evidence: []evidenceKind{evidenceTwinMarks}},
+	{name: "slot_extension", evidence: []evidenceKind{evidenceSlotExtensions}},
 	{name: "returned_desk", evidence: []evidenceKind{evidenceReturns, evidenceAllAttempts, evidencePlainDrops, evidenceUptime}},
 	{name: "stopped_retries", evidence: []evidenceKind{evidenceStoppedRetries, evidenceReturns, evidenceAllAttempts, evidencePlainDrops}},
 }

@@ -100,6 +100,10 @@ const (
 	evidenceReturns
 	// Those that stopped between an attempt that only colluders saw and the retry that did not follow.
 	evidenceStoppedRetries
+	// Those whose trees were likeliest to have colluding parents for all copies, if only one twin released the message.
+	evidenceTwinMarks
+	// Those that had the bitmap whose slot extension explains the round of a retry.
+	evidenceSlotExtensions
 	evidenceKindCount
 )
 
@@ -136,6 +140,8 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceTreeRate:        (*analysis).addTreeRate,
 	evidenceReturns:         (*analysis).addReturns,
 	evidenceStoppedRetries:  (*analysis).addStoppedRetries,
+	evidenceTwinMarks:       (*analysis).addTwinMarks,
+	evidenceSlotExtensions:  (*analysis).addSlotExtensions,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

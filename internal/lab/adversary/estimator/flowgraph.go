@@ -49,6 +49,8 @@ type flowLayer struct {
 	kinds       []positionKind
 	drawWeights []float64
 	firstNode   nodeID
+	// colluderShare of the drawn relays collude. It differs between the layers of public and of outbound relays.
+	colluderShare float64
 	// cells lists the distinct ciphertexts that colluders received.
 	cells       []flowCell
 	cellIndexes map[observation.Digest]int
@@ -88,8 +90,6 @@ type flowGraph struct {
 	// loads holds, by node, the expected number of cells that arrive there from honest parents.
 	loads []float64
 	roots [][]flowRoot
-	// colluderShare of the drawn relays collude.
-	colluderShare float64
 }
 
 func (view *network) newFlowGraph(round *observation.Round) *flowGraph {
@@ -197,13 +197,18 @@ func (g *flowGraph) measureDrawWeights() {
 	for _, kind := range [...]positionKind{positionDown, positionColluding} {
 		weights[kind] = min(hopCounts[kind]/max(relayCounts[kind], 1)/rate, 2)
 	}
-	g.colluderShare = hopCounts[positionColluding] / (hopCounts[positionRunning] + hopCounts[positionDown] + hopCounts[positionColluding] + 1)
 	for number := range g.layers {
 		layer := &g.layers[number]
 		layer.drawWeights = make([]float64, len(layer.kinds))
+		totalWeight, colluderWeight := 0.0, 0.0
 		for offset, relay := range layer.pool {
-			layer.drawWeights[offset/layer.twinCount] += weights[g.getKind(relay)]
+			kind := g.getKind(relay)
+			layer.drawWeights[offset/layer.twinCount] += weights[kind]
+			if totalWeight += weights[kind]; kind == positionColluding {
+				colluderWeight += weights[kind]
+			}
 		}
+		layer.colluderShare = colluderWeight / max(totalWeight, 1)
 	}
 }
 
@@ -325,7 +330,7 @@ func (g *flowGraph) countHiddenCells(number, position int) float64 {
 		return load
 	}
 	copyCount := g.Roster.Parameters.GetMeanCopyCount()
-	return load * math.Pow(1-g.colluderShare, copyCount-1) / copyCount
+	return load * math.Pow(1-g.layers[number-1].colluderShare, copyCount-1) / copyCount
 }
 
 // connectPositions adds the edges from the honest positions of a layer.

@@ -109,7 +109,7 @@ func (model *jointModel) sumRoots(values []float32) (sum float32) {
 func (model *jointModel) computeSilence(sender roster.Index) float32 {
 	roots, lateCount := model.roots[sender], 0.0
 	if len(roots) == 0 {
-		return float32(silentShare / (silentShare + math.Pow(1-model.colluderShare, float64(model.countRootCells(sender)))))
+		return float32(silentShare / (silentShare + math.Pow(1-model.layers[1].colluderShare, float64(model.countRootCells(sender)))))
 	}
 	for _, root := range roots {
 		if root.isLate {
@@ -209,21 +209,28 @@ func (model *jointModel) seedLeaves(leafCells []flowCell, evidence *leafEvidence
 
 // linkMerge takes the likelihoods of a release at the nodes of the merge layer. It divides them among the copies of each
 // cell, and returns the weight of each number of copies. It returns false if no cell of the layer explains the release.
-func (model *jointModel) linkMerge(values []float32) (weights countTable, isLinked bool) {
+func (model *jointModel) linkMerge(values []float32, isMarked bool) (weights countTable, isLinked bool) {
 	layer, meanCount := &model.layers[model.mergeLayer], model.Roster.Parameters.GetMeanCopyCount()
 	// These are the likelihoods of the cells by their copies at a colluding twin, and by their colluding parents at an honest pair.
 	var countedMasses, handedMasses countTable
+	unmarkedShare := float32(1)
+	if isMarked {
+		unmarkedShare = falseMarkShare
+	}
 	for _, cell := range layer.cells {
 		count := cell.countCopies()
 		countedMasses[count] += values[cell.node]
 		values[cell.node] /= float32(count)
 	}
 	for _, handed := range layer.handedCells {
-		handedMasses[min(handed.parentCount, maxCopyCount)] += values[handed.node]
+		count := min(handed.parentCount, maxCopyCount)
+		if handedMasses[count] += unmarkedShare * values[handed.node]; isMarked { // Its colluding parents have counted all copies.
+			countedMasses[count] += values[handed.node]
+		}
 	}
 	for position := range layer.kinds {
 		node := layer.firstNode + nodeID(position)
-		handedMasses[0] += values[node] * float32(model.countHiddenCells(model.mergeLayer, position))
+		handedMasses[0] += unmarkedShare * values[node] * float32(model.countHiddenCells(model.mergeLayer, position))
 		values[node] /= float32(meanCount)
 	}
 	totalMass := float32(0)
@@ -238,7 +245,7 @@ func (model *jointModel) linkMerge(values []float32) (weights countTable, isLink
 	for seenCount := range model.Roster.Parameters.GetMaxCopyCount() + 1 {
 		var counted, handed countTable
 		for count := max(seenCount, 1); count <= model.Roster.Parameters.GetMaxCopyCount(); count++ {
-			handed[count] = float32(shape.ComputeBinomial(count, seenCount, model.colluderShare))
+			handed[count] = float32(shape.ComputeBinomial(count, seenCount, model.layers[model.mergeLayer-1].colluderShare))
 		}
 		counted[seenCount] = 1
 		addView(countedMasses[seenCount], counted)
@@ -253,11 +260,11 @@ func (model *jointModel) linkMerge(values []float32) (weights countTable, isLink
 	return weights, true
 }
 
-// scoreRelease takes the result of seedLeaves. It returns nil if the release has no link to the merge.
-func (model *jointModel) scoreRelease(values []float32) packedScores {
+// scoreRelease takes the results of seedLeaves and isReleaseMarked. It returns nil if the release has no link to the merge.
+func (model *jointModel) scoreRelease(values []float32, isMarked bool) packedScores {
 	firstEdge := model.layers[model.mergeLayer].firstEdge
 	propagate(values, model.edges[firstEdge:])
-	weights, isLinked := model.linkMerge(values)
+	weights, isLinked := model.linkMerge(values, isMarked)
 	if !isLinked {
 		return nil
 	}
@@ -278,17 +285,19 @@ func (model *jointModel) scoreRelease(values []float32) packedScores {
 	return packed
 }
 
-// outcomes holds each peer's likelihoods of a release and of a failure in one round, without a link from the merge.
-// Both are 0 for a peer that was down.
-type outcomes struct{ releases, failures []float32 }
+// outcomes holds each peer's likelihoods of a release, a failure and a marked release (twinmark.go) in one round, without a link
+// from the merge. All are 0 for a peer that was down.
+type outcomes struct{ releases, failures, marks []float32 }
 
 func (model *jointModel) listOutcomes() outcomes {
-	listed, releaseShares := outcomes{make([]float32, model.peerCount), make([]float32, model.peerCount)}, countTable{}
+	listed := outcomes{make([]float32, model.peerCount), make([]float32, model.peerCount), make([]float32, model.peerCount)}
+	releaseShares, markShares := countTable{}, model.listMarkShares()
 	for count := 1; count <= maxCopyCount; count++ {
 		releaseShares[count] = 1
 	}
 	for _, sender := range model.senders {
 		listed.releases[sender], listed.failures[sender] = model.arrivals[sender].computeProduct(&releaseShares), model.arrivals[sender][0]
+		listed.marks[sender] = model.arrivals[sender].computeProduct(&markShares)
 	}
 	return listed
 }

@@ -2,8 +2,11 @@ package estimator
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	"treecast/internal/core/schedule"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/adversary/observation"
 )
@@ -15,12 +18,16 @@ const (
 	otherPeerProbability = 0.1
 	// maxRelayProbability allows for groups in which senders ignore a bitmap.
 	maxRelayProbability = 0.99
+	// retryRoundOdds allows for retries that are late for other reasons, and for senders with an older bitmap.
+	retryRoundOdds = 4
 )
 
 // splitEvidence says which of two bitmaps the sender of an attempt had.
 type splitEvidence struct {
 	early             observation.PeerSet
 	current, previous schedule.Absence
+	// currentExtension and previousExtension are those of the two bitmaps.
+	currentExtension, previousExtension time.Duration
 	// logOdds is for the current one.
 	logOdds float64
 }
@@ -30,7 +37,11 @@ func (view *network) newSplitEvidence(index int) splitEvidence {
 	if index == 0 || view.Rounds[index].Absence == nil || view.Rounds[index-1].Absence == nil {
 		return splitEvidence{}
 	}
-	return splitEvidence{early: view.Rounds[index].Early, current: view.Rounds[index].Absence, previous: view.Rounds[index-1].Absence}
+	current, previous := view.Rounds[index], view.Rounds[index-1]
+	return splitEvidence{
+		early: current.Early, current: current.Absence, previous: previous.Absence,
+		currentExtension: time.Duration(current.EarlyExtensionMs) * time.Millisecond, previousExtension: time.Duration(previous.EarlyExtensionMs) * time.Millisecond,
+	}
 }
 
 // addRelay takes the probability that relay was on the attempt's route.
@@ -66,17 +77,43 @@ func (evidence *splitEvidence) addHonestLeaves(leaves *leafEvidence) {
 	}
 }
 
+// addOdds takes the odds for the current bitmap.
+func (evidence *splitEvidence) addOdds(total scores, odds float64) {
+	score := float32(math.Log((earlyPeerProbability*odds + 1 - earlyPeerProbability) / (otherPeerProbability*odds + 1 - otherPeerProbability)))
+	for peer := range total {
+		if evidence.early.Contains(roster.Index(peer)) {
+			total[peer] += score
+		}
+	}
+}
+
 func (a *analysis) addSplits(total scores, sent *broadcast) {
 	for _, traced := range sent.attempts {
-		if traced.split.early == nil || !traced.isCertain {
+		if traced.split.early != nil && traced.isCertain {
+			traced.split.addOdds(total, math.Exp(traced.split.logOdds))
+		}
+	}
+}
+
+// findRetryRound returns the round of the retry of an attempt in round, by a sender whose bitmap has extension.
+func (view *network) findRetryRound(round uint64, extension time.Duration) uint64 {
+	timetable := view.Timetable
+	timetable.SetExtensionSource(func(clock.Network) time.Duration { return extension })
+	return 1 + timetable.GetRound(timetable.GetRetryStart(round).Add(roster.ToDuration(view.Roster.Parameters.RetryDelayMs)-deadlineToleranceMs*time.Millisecond))
+}
+
+// addSlotExtensions compares each retry with the two rounds in which the bitmaps of its predecessor's round would have put it.
+func (a *analysis) addSlotExtensions(total scores, sent *broadcast) {
+	for _, traced := range sent.attempts {
+		split, index := traced.split, slices.Index(sent.rounds, traced.round)
+		if split.early == nil || index < 0 || index+1 == len(sent.rounds) {
 			continue
 		}
-		odds := math.Exp(traced.split.logOdds)
-		score := float32(math.Log((earlyPeerProbability*odds + 1 - earlyPeerProbability) / (otherPeerProbability*odds + 1 - otherPeerProbability)))
-		for peer := range total {
-			if traced.split.early.Contains(roster.Index(peer)) {
-				total[peer] += score
-			}
+		isCurrent := sent.rounds[index+1] == a.findRetryRound(traced.round, split.currentExtension)
+		if isPrevious := sent.rounds[index+1] == a.findRetryRound(traced.round, split.previousExtension); isCurrent && !isPrevious {
+			split.addOdds(total, retryRoundOdds)
+		} else if isPrevious && !isCurrent {
+			split.addOdds(total, 1.0/retryRoundOdds)
 		}
 	}
 }

@@ -40,6 +40,22 @@ func TestMergeControls(t *testing.T) {
 		"split views": {"split-views", "split_view", "missed_attempt", func(edited *scenario.Scenario) {
 			edited.Parameters.Fanout, edited.Parameters.MergeLayer = []int{4, 1, 1, 1, 1, 1, 1, 1}, 8
 			edited.Parameters.MinCopyCount, edited.Parameters.MaxCopyCount = 2, 4
+			edited.Phases[0].Rate, edited.Adversary.Probability = 3*edited.Phases[0].Rate, 0
+		}},
+		"slot extensions": {"split-views", "slot_extension", "uptime", func(edited *scenario.Scenario) {
+			edited.Parameters.Fanout, edited.Parameters.MergeLayer = []int{4, 1, 1, 1, 1, 1}, 6
+			edited.Parameters.MinCopyCount, edited.Parameters.MaxCopyCount = 2, 4
+			// The decision on a retry is 150 ms before a round, and the extension adds 340 ms to it.
+			edited.Parameters.SlotMs, edited.Parameters.RetryDelayMs, edited.Adversary.Delay, edited.Control.FailedBurstCount = 300, 2050, 20, 2
+			edited.Phases[0].Rate, edited.Adversary.Probability = 3*edited.Phases[0].Rate, 0
+		}},
+		"marked twins": {"counted-merge", "twin_mark", "uptime", func(edited *scenario.Scenario) {
+			edited.Adversary.Behavior, edited.Adversary.Count, edited.Adversary.Share = "covert", 1+4, 0.3
+			edited.Parameters.Fanout[0], edited.Parameters.MinCopyCount, edited.Parameters.MaxCopyCount = 2, 2, 2
+			edited.PeerCount, edited.Phases[0].Rate, edited.Phases[0].ChannelLength = 160, 700, 6 // With fewer entry relays, colluders miss most releases.
+		}},
+		"outbound relays": {"counted-merge", "channel_intersection", "drop_pattern", func(edited *scenario.Scenario) {
+			edited.Network.NATShare, edited.Adversary.AreAllRelays, edited.Adversary.OutboundShare = 0.4, true, 0.5
 		}},
 		"chained failures": {"two-root-cells", "chained_failures", "root_copies", func(edited *scenario.Scenario) {
 			edited.Phases[0].ChannelSpacing, edited.Phases[0].IsNextAfterAccept = 0, true

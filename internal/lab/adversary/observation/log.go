@@ -57,9 +57,10 @@ type Round struct {
 	// SlotExtensionMs is the highest that a colluder had when the round began.
 	SlotExtensionMs int32 `json:"slot_extension_ms,omitempty"`
 	// Early holds the peers to which colluders sent this round's availability bitmap just
-	// before it began, and Absence that bitmap's relays. Only the simulator records them.
-	Early   PeerSet          `json:"early,omitempty"`
-	Absence schedule.Absence `json:"absence,omitempty"`
+	// before it began. Absence and EarlyExtensionMs are those of that bitmap. Only the simulator records them.
+	Early            PeerSet          `json:"early,omitempty"`
+	Absence          schedule.Absence `json:"absence,omitempty"`
+	EarlyExtensionMs int32            `json:"early_extension_ms,omitempty"`
 	// Marks are aimed at the first acceptance check of this round's attempts. Only the simulator records them.
 	Marks []Mark `json:"marks,omitempty"`
 }

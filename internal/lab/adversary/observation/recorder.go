@@ -206,7 +206,7 @@ func (recorder *recorder) recordBitmap(peer roster.Index, encoded []byte) {
 			round.Early = make(PeerSet, len(round.Present))
 		}
 		if round.Early.Add(peer); bytes.Compare(bitmap.Absence(), round.Absence) > 0 {
-			round.Absence = bitmap.Absence()
+			round.Absence, round.EarlyExtensionMs = bitmap.Absence(), int32(bitmap.SlotExtension().Milliseconds())
 		}
 	})
 }
