@@ -63,12 +63,11 @@ const (
 type Meter struct {
 	members *roster.Roster
 	// stride is the number of rounds between two that have trees.
-	stride    int
-	cursor    chainCursor
-	survey    survey
-	relay     capacityMeter
-	flood     floodReporter
-	processor processorLimit
+	stride int
+	cursor chainCursor
+	survey survey
+	relay  capacityMeter
+	flood  floodReporter
 
 	updatedAt clock.Local
 	// lag is how far the node was then behind its neighbors.
@@ -84,6 +83,9 @@ type Meter struct {
 	// onsetRate has been above saturatedShare of the ceiling for fullDuration.
 	onsetRate    float64
 	fullDuration time.Duration
+
+	// ownHostShare is what this relay reports for GetHostShare.
+	ownHostShare float64
 
 	probability float64
 	// admitted has the network's probability at each update whose tips have yet to arrive, oldest first.
@@ -107,7 +109,7 @@ func (demand *demandEstimate) addSample(decay, arrivedCount, admittedSeconds flo
 func NewMeter(members *roster.Roster, treeDuration time.Duration, budget *uplink.Budget) *Meter {
 	meter := &Meter{
 		stride: 1, relay: capacityMeter{uplink: budget}, meanSize: message.MaxEncodedSize, meanWeight: 1, honestShare: 1,
-		probability: 1, retrySpread: 1, demand: demandEstimate{admittedSeconds: rateHorizon.Seconds()},
+		ownHostShare: 1, probability: 1, retrySpread: 1, demand: demandEstimate{admittedSeconds: rateHorizon.Seconds()},
 	}
 	meter.SetRoster(members, treeDuration)
 	return meter
@@ -141,7 +143,7 @@ func (meter *Meter) IsLoaded() bool { return meter.rate >= minLoad*meter.capacit
 
 // GetLoadReport returns what this node tells those that probe it.
 func (meter *Meter) GetLoadReport() wire.LoadReport {
-	return wire.NewLoadReport(meter.processor.applyTo(meter.relay.byteRate), meter.probability, meter.lag > backlogLag || meter.relay.isFull())
+	return wire.NewLoadReport(meter.relay.byteRate, meter.probability, meter.ownHostShare, meter.lag > backlogLag || meter.relay.isFull())
 }
 
 // RecordLoadReport takes the reply of a uniformly sampled relay.
@@ -181,7 +183,6 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	count, seconds, decay := meter.newCount, elapsed.Seconds(), math.Exp(-elapsed.Seconds()/rateHorizon.Seconds())
 	meter.updatedAt, meter.lag, meter.newCount, meter.rate = now, lag, 0, decay*meter.rate+(1-decay)*count/seconds
 	meter.relay.update(elapsed, count*meter.meanSize, lag > limitLag && meter.IsLoaded())
-	meter.processor.update(elapsed, &meter.relay)
 	meter.updateCapacity()
 
 	meter.flood.update(meter, count, elapsed, lag)

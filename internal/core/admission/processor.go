@@ -1,47 +1,28 @@
 package admission
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
+// Saturated hosts lose cells and stall the directories, so tips accumulate where the arrivals do not show them. The hosts' share
+// therefore applies to new submissions only. It lowers no capacity, because leaves would then shed the tips that have passed the
+// trees, and their retries would count as a flood (journal/saturated-hosts.md).
 const (
-	// processorDoublingDuration is short because a saturated processor shows within seconds.
-	processorDoublingDuration = 6 * time.Second
-	minProcessorByteRate      = minLoad * maxLimitFloorRate
+	// Below minBurstSuccess, the retries of earlier tips take a growing part of the trees.
+	minBurstSuccess = 0.85
+	// maxUnlistedDuration of the network's tips exceeds what the pool holds while the directories keep up.
+	maxUnlistedDuration = 5 * time.Second
 )
 
-// processorLimit is the bytes of tips per second that this node reports while its host has no idle time. Gossip keeps up
-// even then, but the directories on such hosts do not, and tips would pile up unlisted (journal/elastic-slots.md).
-type processorLimit struct {
-	isSaturated bool
-	// byteRate is 0 for no limit.
-	byteRate float64
+// SetHostSaturated takes the evidence of a relay whose host has no idle time: the probability that a burst reaches
+// a leaf, and the number of tips that await the directories. Colluders can worsen both, but cannot saturate the host.
+func (meter *Meter) SetHostSaturated(burstSuccess float64, pooledCount int) {
+	usualPooledCount := maxUnlistedDuration.Seconds() * max(meter.rate, minLoad*meter.capacity)
+	share := min(burstSuccess/minBurstSuccess, usualPooledCount/float64(max(pooledCount, 1)), 1)
+	// The demand is unknown, so the share falls faster than the evidence.
+	meter.ownHostShare = max(share*share*share, minLoad)
 }
 
-// SetProcessorSaturated takes whether tips accumulate because the hosts have no idle time.
-func (meter *Meter) SetProcessorSaturated(isSaturated bool) {
-	meter.processor.isSaturated = isSaturated
-}
+// ClearHostSaturated undoes SetHostSaturated.
+func (meter *Meter) ClearHostSaturated() { meter.ownHostShare = 1 }
 
-// update lowers the limit by following the arrivals, which admission keeps below it.
-func (limit *processorLimit) update(elapsed time.Duration, uplink *capacityMeter) {
-	switch {
-	case !limit.isSaturated:
-		if limit.byteRate *= math.Exp2(elapsed.Seconds() / processorDoublingDuration.Seconds()); limit.byteRate > uplink.byteRate {
-			limit.byteRate = 0
-		}
-	case limit.byteRate == 0:
-		limit.byteRate = max(uplink.arrivedRate, minProcessorByteRate)
-	default:
-		limit.byteRate = max(limit.byteRate+(uplink.arrivedRate-limit.byteRate)*elapsed.Seconds()/capacityHorizon.Seconds(), minProcessorByteRate)
-	}
-}
-
-// applyTo returns byteRate within the limit.
-func (limit *processorLimit) applyTo(byteRate float64) float64 {
-	if limit.byteRate == 0 {
-		return byteRate
-	}
-	return min(byteRate, limit.byteRate)
-}
+// GetHostShare returns the share of new submissions that most relays' hosts can take. It applies in addition to GetProbability.
+func (meter *Meter) GetHostShare() float64 { return meter.survey.getHostShare() }

@@ -22,6 +22,7 @@ const (
 // survey has the latest reports of uniformly sampled relays, newest last. The zero value limits nothing.
 type survey struct {
 	byteRates     [capacitySampleCount]wire.Attenuation
+	hostShares    [capacitySampleCount]wire.Attenuation
 	probabilities [probabilitySampleCount]wire.Attenuation
 	backlogBits   uint64
 	// medians is valid unless isChanged.
@@ -31,6 +32,7 @@ type survey struct {
 
 func (s *survey) addReport(report wire.LoadReport) {
 	s.byteRates[copy(s.byteRates[:], s.byteRates[1:])] = report.ByteRate
+	s.hostShares[copy(s.hostShares[:], s.hostShares[1:])] = report.HostShare
 	s.probabilities[copy(s.probabilities[:], s.probabilities[1:])] = report.Probability
 	if s.backlogBits <<= 1; report.HasBacklog {
 		s.backlogBits |= 1
@@ -40,10 +42,8 @@ func (s *survey) addReport(report wire.LoadReport) {
 
 func (s *survey) getMedians() wire.LoadReport {
 	if s.isChanged {
-		byteRates, probabilities := s.byteRates, s.probabilities
-		slices.Sort(byteRates[:])
-		slices.Sort(probabilities[:])
-		s.medians, s.isChanged = wire.LoadReport{ByteRate: byteRates[len(byteRates)/2], Probability: probabilities[len(probabilities)/2]}, false
+		s.medians = wire.LoadReport{ByteRate: findMedian(s.byteRates[:]), Probability: findMedian(s.probabilities[:]), HostShare: findMedian(s.hostShares[:])}
+		s.isChanged = false
 	}
 	return s.medians
 }
@@ -55,3 +55,12 @@ func (s *survey) hasBacklog() bool {
 func (s *survey) getByteRate() float64 { return s.getMedians().GetByteRate() }
 
 func (s *survey) getProbability() float64 { return s.getMedians().Probability.GetFactor() }
+
+func (s *survey) getHostShare() float64 { return s.getMedians().HostShare.GetFactor() }
+
+func findMedian(samples []wire.Attenuation) wire.Attenuation {
+	var buffer [capacitySampleCount]wire.Attenuation
+	sorted := buffer[:copy(buffer[:], samples)]
+	slices.Sort(sorted)
+	return sorted[len(sorted)/2]
+}

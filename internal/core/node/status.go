@@ -50,7 +50,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		ReachableShare: node.prober.GetReachableShare(),
 		HasMajority:    node.prober.HasMajority(), IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
-		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability(),
+		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability() * node.meter.GetHostShare(),
 		PendingCount: node.sender.CountPending(), Delays: node.prober.GetDelays(), Counters: node.counters,
 	}
 	status.IsActivationUnconfirmed = node.isActivationUnconfirmed

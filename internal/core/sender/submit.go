@@ -173,6 +173,8 @@ func (sender *Sender) checkCapacity(now clock.Network, channel outbox.Channel, s
 		reason = "the network is rationing broadcasts, and this node has no rate-limit token left"
 	case sender.random.Float64() >= conditions.AdmissionProbability:
 		reason = "the network is at its maximum broadcast rate"
+	case conditions.HostRefusalShare > 0 && sender.random.Float64() < conditions.HostRefusalShare:
+		reason = "the hosts of most relays have no idle time"
 	case channel.IsPublic && !sender.feedLimiter.hasQueueRoom(sender.countDuePublic()):
 		reason = "the network was rationing broadcasts, and public channels resume at a limited rate"
 	default:

@@ -140,6 +140,7 @@ func TestBusyNamesItsCauseAndUsesNoSequence(t *testing.T) {
 		roundsPerSubmission int
 	}{
 		"cut off":                {sender.Conditions{NotReadyReason: "cut off"}, 0},
+		"no idle time":           {sender.Conditions{BurstSize: 1, AdmissionProbability: 1, HostRefusalShare: 1}, 0},
 		"maximum broadcast rate": {sender.Conditions{BurstSize: 1, AdmissionProbability: 0}, 0},
 		"are pending":            {ready, 0},
 		"too many":               {sender.Conditions{BurstSize: 1, AdmissionProbability: 1}, 20},

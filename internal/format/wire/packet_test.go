@@ -20,7 +20,7 @@ var (
 	packets    = []wire.Packet{newCell(64), probe, probeReply, {Acknowledgment: &wire.Acknowledgment{Round: 1 << 40, LaterRounds: 0x8001}}, {Heartbeat: &wire.Heartbeat{IsPortClosed: true, Delays: wire.Delays{Transit: 255, Scheduling: 3, Queueing: 1}}},
 		{Heartbeat: &wire.Heartbeat{Reports: []wire.DutyReport{{Round: 1 << 40, Layer: 2, Digests: []wire.KeyDigest{1, 1, 65535}}, {Digests: make([]wire.KeyDigest, 4)}}}},
 		{TokenBatch: &wire.TokenBatch{Nonce: 3, Blocks: wire.TokenBlocks{7: {255: 1}}}}, {TokenBatch: &wire.TokenBatch{IsReply: true}},
-		{ProbeReply: &wire.ProbeReply{Epoch: 3, SyncedHeight: 1 << 40, Load: wire.NewLoadReport(1e6, 0.5, true), Flood: (wire.ReportIssued | wire.ReportSaturated).WithTokenWait(1 << 42)}},
+		{ProbeReply: &wire.ProbeReply{Epoch: 3, SyncedHeight: 1 << 40, Load: wire.NewLoadReport(1e6, 0.5, 0.25, true), Flood: (wire.ReportIssued | wire.ReportSaturated).WithTokenWait(1 << 42)}},
 		{Release: &wire.Release{Round: 1 << 40, Message: []byte("message")}},
 		{PathOrder: &wire.PathOrder{Round: 1 << 40, Seed: [16]byte{9}, Path: []roster.Index{4, 1 << 19}}},
 	}
