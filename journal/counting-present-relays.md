@@ -49,6 +49,18 @@ Simulated among 1,000 desks with seed 5701. The policy ran over the days before 
 | `abandoned.toml`: 24% offline, 20% dropping | 760 | 992 of 992 accepted, p50 3.5 s, p99 8.0 s |
 | `part-time.toml`: half stop every evening, 20% watch | 666 by day, 500 at night, then 625 | None of 1,988 refused or lost. p99 8.3 s in the evening, 8.2 s at night and 11.5 s in the morning. 14 tips of desks that had stopped were still deferred |
 
+Again at 624380c9, with stripes and outbound relays, on new seeds:
+
+| Scenario | Seed | Result |
+|---|---|---|
+| `abandoned.toml` | 5711 | 967 of 967 accepted, p99 8.4 s |
+| `part-time.toml` | 5711 | 2 of 1,978 refused, none lost. p99 9.1 s in the evening, 8.8 s at night and 12.0 s in the morning |
+| The same with half of the honest desks behind NAT | 5712 | 6 of 2,060 refused, none lost. p99 12.5, 12.4 and 15.6 s |
+| 45% stop at once, without a history or a survey | 5712 | 266 of 820 refused, p99 78 s, about as before. Only a demotion ends that |
+
+**With half of the desks as relays, the model no longer covers a single tip.** Real desks then warn `too_few_relays` for the night, and take an anonymous tip only with its sender's
+consent. The simulator does not model consent, so these runs stand for senders who give it. By day, with two thirds as relays, none is needed.
+
 On real processes, with a survey every 500 ms, a network of ten keeps accepting after four and then a fifth relay have stopped, and promotes them again. A network of eleven with four directories that
 starts with five relays offline demotes them and accepts.
 
@@ -70,6 +82,8 @@ and a countersigner confirms it from 1,024 probes of random relays. A confirmed 
 |---|---|---|---|
 | One limit | 7.1 s | 23.0 s | 548 |
 | Confirmed offline share | 3.3 s | 7.6 s | 22 |
+
+At 624380c9 the p99 was 7.5 s (seed 5711), and 7.1 s among 4,000 desks (seed 5712). It was not run among 50,000.
 
 A corrupt monitor can still accuse a quarter of the relays, as with an offline tenth. With 24% offline it can thus leave out 49% instead of 35%, but the added ones would have forwarded nothing.
 That attack, with three failed bursts and seed 5704, named 0.4% (upper end 1.3) of 550 tips, and 0.5% (1.6) under the single limit. Channels pay for the smaller pools, and desks ask for consent once

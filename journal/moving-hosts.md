@@ -35,6 +35,8 @@ The time is from the change of the address until the moved relay has had a tip a
 | A relay that restarts at the new address | 29 s |
 | A relay, after the operator's host has moved too | 30 s |
 
+Later runs beside other tests took up to 37 s.
+
 The third case of the test restores an outdated backup on a host with another address. Its first version failed: `appoint` called the operator's own node at
 the roster's address, which was still the old one.
 
