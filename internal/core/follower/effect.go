@@ -12,6 +12,8 @@ const (
 	// EffectDelay is the time from a checkpoint's Time to its effects on senders. It exceeds the
 	// time in which checkpoints arrive, so that all nodes act at one moment, wherever they are.
 	EffectDelay = 2 * time.Second
+	// MinAcceptanceDelay is the least time from a checkpoint's Time to an acceptance that follows from it.
+	MinAcceptanceDelay = 1500 * time.Millisecond
 	// StaleTimeout without a new head means that the directories have stopped, or cannot be reached. They
 	// sign a checkpoint at least every 2 s.
 	StaleTimeout = 6 * time.Second

@@ -58,13 +58,13 @@ func (state *completeness) recordReply(isAhead bool) {
 	state.areRelaysAhead = state.aheadScore >= aheadThreshold || state.areRelaysAhead && state.aheadScore > 0
 }
 
-// hasPaused ignores a pause of up to follower.EffectDelay, because no message is both listed and accepted within it.
+// hasPaused ignores a pause of up to follower.MinAcceptanceDelay, because no message is both listed and accepted within it.
 func (state *completeness) hasPaused(now clock.Local) bool {
-	return now.Sub(state.tickedAt) > follower.EffectDelay
+	return now.Sub(state.tickedAt) > follower.MinAcceptanceDelay
 }
 
 func (state *completeness) isRecent(confirmedAt, now clock.Local) bool {
-	return now.Sub(confirmedAt) <= follower.StaleTimeout && state.resumedAt.Sub(confirmedAt) <= follower.EffectDelay
+	return now.Sub(confirmedAt) <= follower.StaleTimeout && state.resumedAt.Sub(confirmedAt) <= follower.MinAcceptanceDelay
 }
 
 func (state *completeness) isComplete(now clock.Local) bool {

@@ -1,6 +1,8 @@
 package sender
 
 import (
+	"time"
+
 	"treecast/internal/core/follower"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/chain"
@@ -30,6 +32,9 @@ func (sender *Sender) isAcceptanceDue(now clock.Instant, pending *tip) bool {
 	acceptance, isReplicated := sender.Inbox.Chain.FindAcceptance(pending.Search.Position)
 	if !isReplicated {
 		return false
+	}
+	if !pending.isAnonymous() || !pending.isInAnonymousChannel() {
+		acceptance.At = alignAcceptance(acceptance.At)
 	}
 	timer, remaining := &pending.acceptance, acceptance.At.Sub(now.Network)
 	if timer.startedAt == 0 {
@@ -61,6 +66,15 @@ func (sender *Sender) isAcceptanceDue(now clock.Instant, pending *tip) bool {
 	}
 	timer.isLate = timer.isLate || isMissed
 	return timer.isDue
+}
+
+// alignAcceptance advances effectAt to just before the first scheduled write after follower.MinAcceptanceDelay. Nothing is reported before a write, so
+// the wait for that is a margin for the checkpoint too. A channel keeps effectAt, because it pays for each checkpoint that is late (journal/acceptance-wait.md).
+func alignAcceptance(effectAt clock.Network) clock.Network {
+	// writeLead keeps a small correction of network time from moving the acceptance past that write.
+	const writeLead, interval = 50 * time.Millisecond, clock.Network(outbox.WriteInterval)
+	earliestWriteAt := effectAt.Add(follower.MinAcceptanceDelay - follower.EffectDelay + writeLead)
+	return min(((earliestWriteAt + interval - 1) / interval * interval).Add(-writeLead), effectAt)
 }
 
 // acceptTip does not accept a broadcast below the floor. Acceptance promises it to every online desk, and one that was away cannot fetch it any more.
