@@ -83,6 +83,7 @@ func (gossip *Gossip) announceNewHead(now clock.Local) {
 		return
 	}
 	gossip.heads.announced = head
+	gossip.scheduleHeadSync(now)
 	isCommon, eagerCount := gossip.isHeadCommon(now), len(gossip.links)
 	isBusy := gossip.isBusy() && !gossip.isDirectory()
 	if isBusy {

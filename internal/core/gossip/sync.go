@@ -37,6 +37,13 @@ func (gossip *Gossip) schedulePushSync(now, origin clock.Local) {
 	gossip.scheduleSync(now, dueAt)
 }
 
+// scheduleHeadSync follows a new head. Its tips are accepted only once most relays have synced it.
+func (gossip *Gossip) scheduleHeadSync(now clock.Local) {
+	if gossip.Inbox.AwaitsSync() {
+		gossip.scheduleSync(now, now)
+	}
+}
+
 // scheduleSync never postpones a sync that is scheduled.
 func (gossip *Gossip) scheduleSync(now, dueAt clock.Local) {
 	schedule := &gossip.syncs

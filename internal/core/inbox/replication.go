@@ -63,6 +63,11 @@ func (inbox *Inbox) GetSyncedHeight() chain.Height {
 	return state.syncedHeight
 }
 
+// AwaitsSync reports whether this node is a relay, and only a sync keeps it from confirming a further height.
+func (inbox *Inbox) AwaitsSync() bool {
+	return inbox.isRelay() && inbox.GetSyncedHeight() < inbox.replication.completeHeight
+}
+
 // getKeptRange returns where a position that is done can be served. A node that is not a relay may have removed any message that is replicated.
 func (inbox *Inbox) getKeptRange() chain.Range {
 	head := inbox.Chain.Head()
