@@ -36,6 +36,7 @@ type messageSource interface {
 	FindPooled(short message.ShortID) *inbox.Entry
 	CountPooled() int
 	GetHeldRanges() [2]chain.Range
+	AwaitsSync() bool
 	ReadEntry(entry *inbox.Entry) (*message.Message, error)
 	ReadLogged(fingerprint message.Fingerprint) (*message.Message, error)
 }

@@ -187,8 +187,11 @@ func TestSyncedHeightNeedsTheCheckpointOnDisk(t *testing.T) {
 	listed := d.newChannel().Sign(hour, "synced before its listing")
 	d.add(listed)
 	d.log.Sync()
-	if d.list(listed); d.GetSyncedHeight() != 0 {
-		t.Error("the height is confirmed before its checkpoint is synced")
+	if d.list(listed); d.GetSyncedHeight() != 0 || !d.AwaitsSync() {
+		t.Error("the height is confirmed before its checkpoint is synced, or awaits no sync")
+	}
+	if d.log.Sync(); d.AwaitsSync() {
+		t.Error("the height awaits a further sync")
 	}
 	d.assertServes(listed)
 }

@@ -32,6 +32,37 @@ func TestAcceptanceAwaitsItsMomentWhileTheTimeIsUnconfirmed(t *testing.T) {
 	}
 }
 
+// The fixture's rounds are too long for this, so the test ticks by itself.
+func TestSingleTipIsReportedAtOneWriteHoweverItsCheckpointArrives(t *testing.T) {
+	const step = 50 * time.Millisecond
+	f := newAnonymousFixture(t)
+	for signedOffset := time.Duration(0); signedOffset < time.Second; signedOffset += 2 * step {
+		expected := (signedOffset + follower.MinAcceptanceDelay + time.Second - 1).Truncate(time.Second)
+		for arrivalOffset := signedOffset; arrivalOffset <= min(expected, signedOffset+follower.EffectDelay); arrivalOffset += 5 * step {
+			f.round = 0
+			f.resetNetwork()
+			f.publishCheckpoint(f.submitAndReturn(""))
+			f.directory.header.Time = f.getTime().Network.Add(signedOffset)
+			replication, offset := f.signReplication(), time.Duration(0)
+			for ; f.CountPending() > 0 && offset < time.Minute; f.store() {
+				now := f.getTime()
+				offset += step
+				// The clock's offset moves, so that local time gains less than network time.
+				now.Local, now.Network = now.Local.Add(offset-offset/100), now.Network.Add(offset)
+				if offset == max(arrivalOffset, step) {
+					if err := f.Inbox.HandleCheckpoint(now, replication); err != nil {
+						t.Fatal(err)
+					}
+				}
+				f.Tick(now)
+			}
+			if offset != expected {
+				t.Errorf("with a checkpoint of %v that arrived at %v, the tip was reported at %v; expected %v", signedOffset, arrivalOffset, offset, expected)
+			}
+		}
+	}
+}
+
 func TestFloorOfAnEarlierEpochDecidesNoBroadcast(t *testing.T) {
 	f := newFixture(t)
 	f.signCheckpoint(f.signForeignMessage())

@@ -1,8 +1,6 @@
 package sender
 
 import (
-	"time"
-
 	"treecast/internal/core/follower"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/chain"
@@ -33,7 +31,8 @@ func (sender *Sender) isAcceptanceDue(now clock.Instant, pending *tip) bool {
 	if !isReplicated {
 		return false
 	}
-	if !pending.isAnonymous() || !pending.isInAnonymousChannel() {
+	isAligned := !pending.isAnonymous() || !pending.isInAnonymousChannel()
+	if isAligned {
 		acceptance.At = alignAcceptance(acceptance.At)
 	}
 	timer, remaining := &pending.acceptance, acceptance.At.Sub(now.Network)
@@ -45,6 +44,9 @@ func (sender *Sender) isAcceptanceDue(now clock.Instant, pending *tip) bool {
 		delay := min(remaining, follower.EffectDelay)
 		if pending.isAnonymous() {
 			delay = sender.account.concealArrival(pending, acceptance, delay)
+		}
+		if isAligned {
+			delay -= deadlineTolerance // Network time decides, as for the write, although the clock's offset may move meanwhile.
 		}
 		*timer = acceptanceTimer{startedAt: now.Local, checkAt: now.Local.Add(delay), isLate: acceptance.Margin == 0 || remaining < -follower.StaleTimeout}
 	}
@@ -68,13 +70,12 @@ func (sender *Sender) isAcceptanceDue(now clock.Instant, pending *tip) bool {
 	return timer.isDue
 }
 
-// alignAcceptance advances effectAt to just before the first scheduled write after follower.MinAcceptanceDelay. Nothing is reported before a write, so
-// the wait for that is a margin for the checkpoint too. A channel keeps effectAt, because it pays for each checkpoint that is late (journal/acceptance-wait.md).
+// alignAcceptance advances effectAt to the first scheduled write after follower.MinAcceptanceDelay. Nothing is reported before a write, so the
+// wait for that is a margin for the checkpoint too. A channel keeps effectAt, because it pays for each checkpoint that is late (journal/acceptance-wait.md).
 func alignAcceptance(effectAt clock.Network) clock.Network {
-	// writeLead keeps a small correction of network time from moving the acceptance past that write.
-	const writeLead, interval = 50 * time.Millisecond, clock.Network(outbox.WriteInterval)
-	earliestWriteAt := effectAt.Add(follower.MinAcceptanceDelay - follower.EffectDelay + writeLead)
-	return min(((earliestWriteAt + interval - 1) / interval * interval).Add(-writeLead), effectAt)
+	const interval = clock.Network(outbox.WriteInterval)
+	earliestAt := effectAt.Add(follower.MinAcceptanceDelay - follower.EffectDelay)
+	return min((earliestAt+interval-1)/interval*interval, effectAt)
 }
 
 // acceptTip does not accept a broadcast below the floor. Acceptance promises it to every online desk, and one that was away cannot fetch it any more.

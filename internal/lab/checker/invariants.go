@@ -12,8 +12,10 @@ import (
 const (
 	// verdictTimeout is how long a first broadcast below the bar waits for its listing, while no checkpoints arrive.
 	verdictTimeout = 10 * time.Second
-	// effectDelay is the time from the checkpoint that replicates a broadcast to its acceptance.
-	effectDelay = 2 * time.Second
+	// effectDelay is the time from the checkpoint that replicates a broadcast to its acceptance. Outside an
+	// anonymous channel, a whole second from minAcceptanceDelay on comes first.
+	effectDelay        = 2 * time.Second
+	minAcceptanceDelay = 1500 * time.Millisecond
 	// clockTolerance bounds the usual correction of a node's network time during that delay. True time excuses a larger one.
 	clockTolerance = 100 * time.Millisecond
 )
@@ -116,6 +118,15 @@ func (checker *Checker) couldConfirm(recorder *Recorder, number int, placed plac
 		slices.ContainsFunc(recorder.redeliveries, func(again release) bool { return again.number == number && isKept(again.at) }))
 }
 
+// getAcceptanceTime returns the earliest acceptance of a broadcast that a checkpoint with replicatedAt replicates.
+func (checker *Checker) getAcceptanceTime(number int, replicatedAt clock.Network) clock.Network {
+	latest := replicatedAt.Add(effectDelay)
+	if checker.broadcasts[number].receipt.sequence > 1 && !checker.plan.Submissions[number].IsUnlimited && checker.GetReturnSpread() > 0 {
+		return latest
+	}
+	return min(clock.Network((replicatedAt.Sub(0) + minAcceptanceDelay + time.Second - 1).Truncate(time.Second)), latest)
+}
+
 // checkOutcomes checks the second half of invariant 4, and invariants 6, 8 and 10.
 func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 	var unreplicated, earlyDeliveries, failed, falseListings, earlyAcceptances finding
@@ -126,7 +137,7 @@ func (checker *Checker) checkOutcomes(report *Report, placements []placement) {
 			continue
 		case isAccepted && placed.replicatedAt > record.acceptedAt:
 			unreplicated.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
-		case isAccepted && record.outcomeNetworkTime < placed.replicatedBy.Time.Add(effectDelay-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay/2:
+		case isAccepted && record.outcomeNetworkTime < checker.getAcceptanceTime(number, placed.replicatedBy.Time).Add(-clockTolerance) && record.acceptedAt < placed.replicatedAt+effectDelay/2:
 			earlyAcceptances.add(1, "broadcast %d, accepted at %.1f s", number, record.acceptedAt.Seconds())
 		case record.outcome == outcomeFailed && record.isReportedListed:
 			if placed.replicatedAt > record.rejectedAt || !checker.hasFloorReached(floorClaim{at: record.rejectedAt, floor: placed.lowestPosition + 1}) {

@@ -12,5 +12,5 @@ const replicationDelay = 1100 * time.Millisecond
 // reportDelay is the longest wait for the outbox's next scheduled write.
 const reportDelay = time.Second
 
-// AcceptanceDelay is the usual time from a broadcast's release to the report of its acceptance.
+// AcceptanceDelay is the usual time from a channel's release to the report of its acceptance. A single tip's is half a second shorter.
 const AcceptanceDelay = replicationDelay + follower.EffectDelay + reportDelay
