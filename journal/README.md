@@ -6,6 +6,7 @@ The [bugs](bugs/README.md) have an index of their own.
 ## Checkpoints and delivery
 
 - [A late acceptance names the sender of a chained channel](acceptance-timing.md)
+- [The wait from a release to its acceptance](acceptance-wait.md)
 - [Appointing directories](appointing-directories.md)
 - [An archive of a week, and backfill](archive.md)
 - [Storing checkpoints, and importing an earlier release's log](checkpoint-storage-and-import.md)

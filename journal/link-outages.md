@@ -26,6 +26,10 @@ T is the outage plus those 6 s.
 This needs outages that do not depend on the outbox. A stop, a suspension or a stalled disk can follow from sending, and `deferred-tips.toml` crashes every sender. Those keep the time in which 72 desks return, also if the link is down afterward.
 Someone who always disconnects after sending is not protected, but the start of each outage names that desk anyway.
 
+## Results
+
+The upload's script passed in two runs of five tips each. Of those ten, seven met the outage and were accepted after 36 to 53 s, and the others after 10 to 13 s.
+
 ## Wrong guesses
 
 The first rule counted every waiting tip as retried, which gives J = 1.8 T among 1,000 desks. But a tip that is refused and submitted again after the return has only the hold, and counts as a first attempt. A queued one is better hidden than that.

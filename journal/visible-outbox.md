@@ -21,6 +21,8 @@ Moving the public types out instead would have changed about 100 files. Moving t
 The reports of 40 random schedules (seeds 7001 to 7040) and of `smoke.toml` were identical before and after. In `restarts.toml` and `deferred-tips.toml` all counts and times were identical, and some estimators' scores differed in their fourth digit,
 which turned one guess in 3,970. The stored format is unchanged.
 
+**That comparison missed a regression,** because the simulator encodes no frames. The receipt was sealed with the encoded payload, so every repeat of a tip with a secret was refused. A test on real processes found it, and 88a96684 fixed it.
+
 ## The list
 
 A reason follows from the same obstacles that decide a burst, so the two cannot disagree. It never says that a tip waits behind another token's. A wait is an upper bound, because the drawn time would identify the tip.
