@@ -23,7 +23,7 @@ type announcer struct {
 	settledCount uint64
 	// repeats are the entries that have yet to be offered again. The links share the slice.
 	repeats []*inbox.Entry
-	// held are the entries up to lastSerial that await their pushDeadline. heldSince is their earliest ReleasedAt.
+	// held are the entries up to lastSerial that await their deadline. heldSince is their earliest ReleasedAt.
 	held      []*inbox.Entry
 	heldSince clock.Local
 	// dueAt is the earliest time for a frame that has only other offers. lastOfferAt is that of the latest offer.
@@ -99,7 +99,7 @@ func (gossip *Gossip) scheduleNewOffers(now clock.Local) {
 		releasedAt = min(releasedAt, entry.ReleasedAt)
 	}
 	gossip.flushedSerial = gossip.Inbox.GetLastSerial()
-	gossip.scheduleAnnounce(max(min(releasedAt, now).Add(pushDeadline), now+1))
+	gossip.scheduleAnnounce(max(min(releasedAt, now).Add(gossip.deadline), now+1))
 }
 
 // announceIfDue also schedules the link's next announcement.
@@ -125,7 +125,7 @@ func (gossip *Gossip) getOfferTime(neighbor *link) clock.Local {
 		dueAt = a.dueAt
 	}
 	addEntry := func(releasedAt clock.Local) {
-		if deadline := releasedAt.Add(pushDeadline); releasedAt != 0 && deadline > a.lastOfferAt {
+		if deadline := releasedAt.Add(gossip.deadline); releasedAt != 0 && deadline > a.lastOfferAt {
 			dueAt = min(dueAt, deadline)
 		} else {
 			dueAt = min(dueAt, a.dueAt)
@@ -177,7 +177,7 @@ func (gossip *Gossip) addOffers(now clock.Local, neighbor *link) bool {
 	if !gossip.hasOffersFor(a) || gossip.hasRequestBacklog() {
 		return false
 	}
-	previousCount, dueUntil, held := len(a.unsettled), now.Add(-pushDeadline), a.held
+	previousCount, dueUntil, held := len(a.unsettled), now.Add(-gossip.deadline), a.held
 	addEntry := func(entry *inbox.Entry) {
 		switch {
 		case entry.ReleasedAt > dueUntil || len(a.unsettled) == wire.OfferWindow:

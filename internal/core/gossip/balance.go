@@ -26,10 +26,10 @@ const (
 
 // loadMeter has the loads of the uplinks as of the last sweep, as shares of their rates.
 type loadMeter struct {
-	// urgent is own without history.
-	own, urgent, reference       float64
-	busyDuration, urgentDuration time.Duration
-	measuredAt                   clock.Local
+	// urgent is own without history, and control also without new tips.
+	own, urgent, control, reference               float64
+	busyDuration, urgentDuration, controlDuration time.Duration
+	measuredAt                                    clock.Local
 }
 
 // measureLoads runs once per sweep.
@@ -41,6 +41,7 @@ func (gossip *Gossip) measureLoads(now clock.Local) {
 	}
 	addSample(&meter.own, &meter.busyDuration, uplink.ClassHistory)
 	addSample(&meter.urgent, &meter.urgentDuration, uplink.ClassNewTips)
+	addSample(&meter.control, &meter.controlDuration, uplink.ClassControl)
 	meter.measuredAt = now
 	loads := make([]float64, 0, maxInboundLinkCount)
 	for _, neighbor := range gossip.links {

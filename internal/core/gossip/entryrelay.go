@@ -61,11 +61,14 @@ type gatheredMessage struct {
 // Release adds a message that ScreenReleases has passed, or one of this node's public channels,
 // and sends it to the entry relays of its stripe if it is new. They push it with those of round.
 func (gossip *Gossip) Release(now clock.Instant, round uint64, released *message.Message) {
-	lastSerial := gossip.Inbox.GetLastSerial()
+	lastSerial, origin := gossip.Inbox.GetLastSerial(), gossip.getOrigin(now, round, maxReleaseDelay, gossip.getMaxReleaseLead())
+	if gossip.isBusy() && origin <= now.Local {
+		gossip.scheduleRoundSync(now.Local, origin)
+	}
 	if gossip.isDiskBehind() || gossip.Inbox.Add(now, released) != inbox.ResultAdded || len(gossip.stripes) == 0 {
 		return
 	}
-	s, origin := &gossip.stripes[gossip.getStripeIndex(released)], gossip.getOrigin(now, round, maxReleaseDelay, gossip.getMaxReleaseLead())
+	s := &gossip.stripes[gossip.getStripeIndex(released)]
 	if s.arrival == noRoute || origin == 0 || gossip.isRosterOutdated || len(gossip.releases) == maxQueuedReleaseCount {
 		return // It is offered at once.
 	}

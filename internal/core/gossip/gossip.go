@@ -104,7 +104,7 @@ func New(config Config, now clock.Local) *Gossip {
 	gossip := &Gossip{
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
 		dialer: newDialer(config, now), wants: map[message.ShortID]*want{}, heads: headState{retryAt: clock.Never}, loads: loadMeter{reference: 1},
-		stripeState:       stripeState{syncs: syncSchedule{delay: pushDeadline * 2 / 3}},
+		stripeState:       stripeState{syncs: syncSchedule{delay: minDeadline * 7 / 8}},
 		earlierSerial:     config.Inbox.Log.StoredProgress().RosterSerial,
 		inboundRefilledAt: recent.Map[roster.Index, clock.Local]{Capacity: inboundPeerCapacity},
 	}

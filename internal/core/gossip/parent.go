@@ -18,9 +18,8 @@ const (
 	minRouteGain       = 15 * time.Millisecond
 	switchDivisor      = 4
 	maxTrustedLateness = 125 * time.Millisecond
-	// A link's lateness is the moving average, over latenessSampleCount pushes, of their delay beyond latenessTolerance. A missing
+	// A link's lateness is the moving average, over one push per stripe, of their delay beyond latenessTolerance. A missing
 	// push counts as arriving at missArrival. It decays by one part in latenessDecayDivisor per round, so that the link is tried again.
-	latenessSampleCount  = 32
 	latenessTolerance    = 75 * time.Millisecond
 	missArrival          = 3 * time.Second
 	latenessDecayDivisor = 128
@@ -39,13 +38,16 @@ func (neighbor *link) getPromisedArrival(index int) time.Duration {
 // estimateArrival returns when a stripe would arrive from neighbor, or noRoute. After a miss, a neighbor
 // counts only once it has offered something, which excludes at once all those that withhold everything.
 func (gossip *Gossip) estimateArrival(neighbor *link, index int) time.Duration {
-	if neighbor.getRoute(index).Departure == 0 || neighbor.routes.isAbsent || neighbor.routes.offeredAt.Add(pushDeadline) < gossip.missedAt {
+	if neighbor.getRoute(index).Departure == 0 || neighbor.routes.isAbsent || neighbor.routes.offeredAt.Add(gossip.deadline) < gossip.missedAt {
 		return noRoute
 	}
-	return min(neighbor.getPromisedArrival(index)+neighbor.routes.lateness+gossip.getRequestDelay(neighbor), noRoute)
+	if arrival := neighbor.getPromisedArrival(index) + neighbor.routes.lateness; arrival < gossip.deadline {
+		return arrival
+	}
+	return noRoute
 }
 
-// updateRoutes runs at each round's pushDeadline, so that no change falls between its pushes, and its offers carry the changes.
+// updateRoutes runs at each round's deadline, so that no change falls between its pushes, and its offers carry the changes.
 func (gossip *Gossip) updateRoutes(now clock.Instant) {
 	if gossip.nextUpdateAt = clock.Never; len(gossip.stripes) == 0 {
 		return
@@ -57,8 +59,8 @@ func (gossip *Gossip) updateRoutes(now clock.Instant) {
 		s.previousCount, s.pushedCount, s.pulledCount = s.pushedCount, 0, 0
 		gossip.selectParent(now.Local, index)
 	}
-	round := gossip.FindNextRound(now.Network.Add(gossip.timetable.RoundDuration()/4 - pushDeadline))
-	gossip.updatedAt, gossip.nextUpdateAt = now.Local, gossip.roundUpToAnnounceTick(now.ToLocal(gossip.getReleaseTime(round)).Add(pushDeadline))
+	round := gossip.FindNextRound(now.Network.Add(gossip.timetable.RoundDuration()/4 - gossip.deadline))
+	gossip.updatedAt, gossip.nextUpdateAt = now.Local, gossip.roundUpToAnnounceTick(now.ToLocal(gossip.getReleaseTime(round)).Add(gossip.deadline))
 }
 
 // updateLateness removes what three quarters of the links share. That comes from failures further up, and would end all routes.
@@ -121,17 +123,19 @@ func (gossip *Gossip) findBestParent(index int) (best *link, bestArrival time.Du
 	return best, bestArrival
 }
 
-// addArrival takes the time from a release until the neighbor pushed a stripe.
-func (neighbor *link) addArrival(index int, arrival time.Duration) {
+// addArrival takes the time from a release until the parent pushed a stripe.
+func (gossip *Gossip) addArrival(index int, arrival time.Duration) {
+	neighbor := gossip.stripes[index].parent
 	sample := max(arrival-neighbor.getPromisedArrival(index)-latenessTolerance, 0)
-	neighbor.routes.lateness += (sample - neighbor.routes.lateness) / latenessSampleCount
+	neighbor.routes.lateness += (sample - neighbor.routes.lateness) / time.Duration(len(gossip.stripes))
 }
 
 // recordPush times the first message that the parent has pushed in each round.
-func (s *stripe) recordPush(now clock.Local, index int, origin clock.Local) {
+func (gossip *Gossip) recordPush(now clock.Local, index int, origin clock.Local) {
+	s := &gossip.stripes[index]
 	if s.pushedCount++; origin > s.subscribedAt && origin > s.measuredAt {
 		s.measuredAt, s.missPenalty = now, s.missPenalty/missPenaltyDivisor
-		s.parent.addArrival(index, now.Sub(origin))
+		gossip.addArrival(index, now.Sub(origin))
 	}
 }
 
@@ -139,10 +143,10 @@ func (s *stripe) recordPush(now clock.Local, index int, origin clock.Local) {
 // messages are no evidence, because a leaf can keep its own from the entry relays.
 func (gossip *Gossip) recordPull(now clock.Local, index int) {
 	s := &gossip.stripes[index]
-	if s.pulledCount++; s.pulledCount != max(s.previousCount, s.pushedCount)+1 || s.parent == nil || now.Sub(s.subscribedAt) < pushDeadline {
+	if s.pulledCount++; s.pulledCount != max(s.previousCount, s.pushedCount)+1 || s.parent == nil || now.Sub(s.subscribedAt) < gossip.deadline {
 		return
 	}
 	gossip.Counters.Increment(counter.PushMissed)
-	s.parent.addArrival(index, missArrival)
-	gossip.missedAt, s.missPenalty = now, min(s.missPenalty+missPenaltyStep, pushDeadline)
+	gossip.addArrival(index, missArrival)
+	gossip.missedAt, s.missPenalty = now, min(s.missPenalty+missPenaltyStep, maxDeadline)
 }

@@ -17,7 +17,7 @@ import (
 // messages, and gives each uplink children in proportion to its rate.
 const (
 	// noRoute is the arrival of a stripe that no neighbor can push before its offers.
-	noRoute = pushDeadline
+	noRoute = maxDeadline
 	// plannedRoundSize is the bytes of a round for which departures are calculated, so that the trees do not change with the load.
 	plannedRoundSize = 800 << 10
 	// maxWeight is the wire.Route.Weight of the largest network.
@@ -91,9 +91,11 @@ func (gossip *Gossip) removeRoutes(now clock.Local, neighbor *link) {
 	}
 }
 
-// getStripeDuration returns the time that the uplink needs for one child of one stripe.
+// getStripeDuration returns the time that the uplink needs for one child of one stripe, beside its cells.
 func (gossip *Gossip) getStripeDuration() time.Duration {
-	return gossip.Uplink.GetDuration(plannedRoundSize / len(gossip.stripes))
+	// Coarse steps keep the promises from changing in every round.
+	const stepCount = 8
+	return gossip.Uplink.GetDuration(plannedRoundSize/len(gossip.stripes)) * stepCount / time.Duration(max(stepCount-int(gossip.loads.control*stepCount), 1))
 }
 
 // planDepartures queues the stripes for the uplink in the order of their arrivals, and the children of each by the size of their subtrees.
@@ -150,7 +152,7 @@ func (gossip *Gossip) appendRoutes(routes []wire.Route, neighbor *link) []wire.R
 		for rank < len(s.children) && s.children[rank] != neighbor && s.children[rank].getRoute(index).Weight >= neighbor.getRoute(index).Weight {
 			rank++
 		}
-		if departure := s.departure + s.missPenalty + time.Duration(rank+1)*stripeDuration; departure < noRoute && s.parent != neighbor {
+		if departure := s.departure + s.missPenalty + time.Duration(rank+1)*stripeDuration; departure < gossip.deadline && s.parent != neighbor {
 			route.Departure = wire.NewDelay(departure)
 		}
 		routes = append(routes, route)

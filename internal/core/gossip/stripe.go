@@ -16,11 +16,15 @@ import (
 // relays (entryrelay.go), which are the roots of a forest of subscriptions (route.go, parent.go). Each node pushes a round's
 // messages of a stripe to its children in one frame (push.go).
 //
-// Every pushed message is also offered, from pushDeadline after its release on. So either side may omit or ignore any push,
-// and no parent can delay a message by more than pushDeadline and its download from the other neighbors (journal/stripes.md).
+// Every pushed message is also offered, from a deadline after its release on. So either side may omit or ignore any push,
+// and no parent can delay a message by more than that and its download from the other neighbors (journal/stripes.md).
 const (
-	// pushDeadline is about the time in which the pushes reach 99% of 50,000 nodes. An earlier offer would cause duplicates.
-	pushDeadline = 750 * time.Millisecond
+	// The deadline is about the time in which the pushes reach 99% of 50,000 nodes with this node's uplink. An earlier offer would cause
+	// duplicates. That is treeDuration after the gathering, and deadlineRoundCount times the upload of one round.
+	treeDuration       = 250 * time.Millisecond
+	deadlineRoundCount = 2
+	minDeadline        = 750 * time.Millisecond
+	maxDeadline        = 1050 * time.Millisecond
 	// With fewer than minStripedRelayCount public relays, the leaves' own offers reach most members at once.
 	minStripedRelayCount = 24
 	// A round's times count from extensionFactor slot extensions after its release, because those show that all hops are slow.
@@ -54,6 +58,7 @@ type stripeState struct {
 	// stripes is empty in a network without them.
 	stripes                 []stripe
 	timetable               schedule.Timetable
+	deadline                time.Duration
 	updatedAt, nextUpdateAt clock.Local
 	// isPlanned: the stripes' departures, weights and order of children are up to date.
 	isPlanned bool
@@ -70,6 +75,7 @@ type stripeState struct {
 func (gossip *Gossip) resetStripes() {
 	gossip.timetable, gossip.nextUpdateAt = schedule.NewTimetable(gossip.Roster.Parameters), 0
 	gossip.timetable.SetExtensionSource(gossip.Availability.GetSlotExtension)
+	gossip.deadline = min(max(gossip.getGatherDelay()+treeDuration+deadlineRoundCount*gossip.Uplink.GetDuration(plannedRoundSize), minDeadline), maxDeadline)
 	count := int(gossip.Roster.Parameters.StripeCount)
 	if gossip.Roster.PublicRelayCount() < minStripedRelayCount {
 		count = 0

@@ -97,25 +97,27 @@ func TestBadParentsAreRepairedAndReplaced(t *testing.T) {
 			for _, colluder := range colluders {
 				colluder.editFrame = editFrame
 			}
+			// Links are tried again, so the counts are sums over the second half.
 			const roundCount = 24
+			var stripeCount, badCount, unroutedCount int
 			for count := range roundCount {
 				n.releaseRound()
 				for _, checked := range honest {
 					if int(checked.log.End()) < count*roundMessageCount {
 						t.Fatalf("after round %d, peer %d lacks messages of an earlier round", count, checked.Self)
 					}
-				}
-			}
-			badCount := 0
-			for _, checked := range honest {
-				for _, s := range checked.stripes {
-					if !s.isEntryRelay && (s.parent == nil || int(s.parent.peer) < len(colluders)) {
-						badCount++
+					for index := 0; count >= roundCount/2 && index < testStripeCount; index++ {
+						stripeCount++
+						if s := checked.stripes[index]; s.arrival == noRoute {
+							unroutedCount++
+						} else if s.parent != nil && int(s.parent.peer) < len(colluders) {
+							badCount++
+						}
 					}
 				}
 			}
-			if n.countEvents(counter.PushMissed) == 0 || badCount > len(honest)*testStripeCount/25 {
-				t.Errorf("after %d misses, %d stripes have no honest parent", n.countEvents(counter.PushMissed), badCount)
+			if n.countEvents(counter.PushMissed) == 0 || max(badCount, unroutedCount) > stripeCount/25 {
+				t.Errorf("after %d misses, %d of %d stripes have a colluding parent, and %d none", n.countEvents(counter.PushMissed), badCount, stripeCount, unroutedCount)
 			}
 		})
 	}
@@ -239,5 +241,22 @@ func TestStripeCountChangesWithTheRoster(t *testing.T) {
 	}
 	if slices.ContainsFunc(n.peers[0].stripes, func(s stripe) bool { return s.arrival == noRoute }) || n.countEvents(counter.LinkClosedProtocolError) > 0 {
 		t.Error("a stripe has no route, or a link was closed")
+	}
+}
+
+func TestBusyNodeSyncsOnceForMostOfARoundAndSoonAfterALatePush(t *testing.T) {
+	n := newStripedNetwork(t)
+	n.releaseRound()
+	target, origin := n.peers[20], n.now.Local.Add(time.Second)
+	target.log.TakeSyncDelay()
+	var delays []time.Duration
+	for _, offset := range []time.Duration{200, 300, 400, 940, 960} {
+		target.schedulePushSync(origin.Add(offset*time.Millisecond), origin)
+		if delay, exists := target.log.TakeSyncDelay(); exists {
+			delays = append(delays, delay)
+		}
+	}
+	if len(delays) != 3 || delays[0] < 250*time.Millisecond || delays[1] != 0 || delays[2] != minSyncInterval-20*time.Millisecond {
+		t.Errorf("syncs were scheduled after %v; expected one for the first three pushes, and prompt ones for the others", delays)
 	}
 }

@@ -10,8 +10,8 @@ import (
 // after most of them, and prompt ones for the rest, deliver the last sooner than a fixed interval does, with fewer syncs.
 const (
 	// The first sync follows all but one in syncQuantileDivisor pushes. Each push moves that estimate by up to syncQuantileStep.
-	syncQuantileDivisor = 12
-	syncQuantileStep    = 4 * time.Millisecond
+	syncQuantileDivisor = 24
+	syncQuantileStep    = 8 * time.Millisecond
 	// minSyncInterval separates the syncs of late messages.
 	minSyncInterval = 60 * time.Millisecond
 )
@@ -27,14 +27,20 @@ type syncSchedule struct {
 // schedulePushSync precedes the delivery of a frame's pushes.
 func (gossip *Gossip) schedulePushSync(now, origin clock.Local) {
 	schedule := &gossip.syncs
-	dueAt := origin.Add(schedule.delay)
-	if schedule.delay -= syncQuantileStep / syncQuantileDivisor; now > dueAt {
-		schedule.delay = min(schedule.delay+syncQuantileStep, pushDeadline)
+	if now.Sub(origin) > schedule.delay {
+		schedule.delay += syncQuantileStep
 	}
-	if !gossip.isBusy() { // There are few syncs to save.
-		dueAt = now
+	schedule.delay = min(schedule.delay-syncQuantileStep/syncQuantileDivisor, gossip.deadline)
+	gossip.scheduleRoundSync(now, origin)
+}
+
+// scheduleRoundSync defers the sync of a round only at a busy node, because another has few syncs to save.
+func (gossip *Gossip) scheduleRoundSync(now, origin clock.Local) {
+	if gossip.isBusy() {
+		gossip.scheduleSync(now, min(origin, now).Add(gossip.syncs.delay))
+	} else {
+		gossip.scheduleSync(now, now)
 	}
-	gossip.scheduleSync(now, dueAt)
 }
 
 // scheduleHeadSync follows a new head. Its tips are accepted only once most relays have synced it.

@@ -6,6 +6,7 @@
 package uplink
 
 import (
+	"math"
 	"time"
 
 	"treecast/internal/format/clock"
@@ -13,8 +14,12 @@ import (
 )
 
 const (
-	// maxQueueDelay is the most that waiting traffic puts ahead of a cell, apart from one reply.
+	// maxQueueDelay is the longest queue that waiting traffic builds, apart from one reply. At most
+	// maxCellDelay of it remains when cells are expected, because each further 10 ms doubles the late ones.
 	maxQueueDelay = 30 * time.Millisecond
+	maxCellDelay  = refillMargin + time.Millisecond
+	// maxBurstDuration bounds the pushes that leave together.
+	maxBurstDuration = 20 * time.Millisecond
 	// refillMargin before the queue is empty, waiting traffic refills it.
 	refillMargin = 5 * time.Millisecond
 	// maxDebt bounds the queue that the Budget assumes, because a router drops the rest.
@@ -54,6 +59,8 @@ const (
 type Budget struct {
 	nanosecondsPerByte float64
 	idleAt             clock.Local
+	// cellsDueAt is the argument of ExpectCells.
+	cellsDueAt clock.Local
 	// From starvedAt on, waiting traffic may join the present queue.
 	// Until shedUntil, cells are dropped.
 	starvedAt, shedUntil clock.Local
@@ -62,7 +69,7 @@ type Budget struct {
 
 // NewBudget returns the budget of an uplink with the given rate.
 func NewBudget(mbitPerSecond float64) *Budget {
-	return &Budget{nanosecondsPerByte: 8000 / mbitPerSecond}
+	return &Budget{nanosecondsPerByte: 8000 / mbitPerSecond, cellsDueAt: clock.Never}
 }
 
 // GetByteRate returns the rate in bytes per second.
@@ -85,14 +92,26 @@ func (budget *Budget) Spend(now clock.Local, class Class, size int) {
 	budget.busyDurations[class] += duration
 }
 
+// ExpectCells sets the next time at which cells may leave.
+func (budget *Budget) ExpectCells(dueAt clock.Local) { budget.cellsDueAt = dueAt }
+
+func (budget *Budget) getQueueLimit(now clock.Local) time.Duration {
+	return min(max(min(budget.cellsDueAt, now.Add(maxQueueDelay)).Sub(now), 0)+maxCellDelay, maxQueueDelay)
+}
+
 // HasSpare reports whether waiting traffic may leave at now.
 func (budget *Budget) HasSpare(now clock.Local) bool {
-	return budget.GetQueueDelay(now) < maxQueueDelay || now >= budget.starvedAt
+	return budget.GetQueueDelay(now) < budget.getQueueLimit(now) || now >= budget.starvedAt
 }
 
 // HasRoom reports whether size bytes may leave together at now, or would find no shorter queue later.
 func (budget *Budget) HasRoom(now clock.Local, size int) bool {
-	return budget.GetQueueDelay(now)+budget.GetDuration(size) < maxQueueDelay || now >= budget.GetRefillTime()
+	return budget.GetQueueDelay(now)+budget.GetDuration(size) < budget.getQueueLimit(now) || now >= budget.GetRefillTime()
+}
+
+// GetBurstSize returns about the most bytes that should leave together.
+func (budget *Budget) GetBurstSize() int {
+	return int(min(budget.GetByteRate()*maxBurstDuration.Seconds(), math.MaxInt32))
 }
 
 // AdmitCell reports whether a cell may leave at now. Once cells have kept a long queue for starvationTimeout, they pause until

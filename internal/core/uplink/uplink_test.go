@@ -70,3 +70,15 @@ func TestBusyDurationOmitsLowerClasses(t *testing.T) {
 		t.Errorf("the busy duration without history is %v; expected 3ms", duration)
 	}
 }
+
+func TestTipsLeaveAShortQueueToExpectedCells(t *testing.T) {
+	for lead, maxDelay := range map[time.Duration]time.Duration{0: 8 * time.Millisecond, 10 * time.Millisecond: 18 * time.Millisecond, time.Hour: 32 * time.Millisecond} {
+		budget := uplink.NewBudget(8)
+		for budget.ExpectCells(start.Add(lead)); budget.HasSpare(start); {
+			budget.Spend(start, uplink.ClassNewTips, 1000)
+		}
+		if delay := budget.GetQueueDelay(start); delay > maxDelay || delay < maxDelay-3*time.Millisecond {
+			t.Errorf("with cells in %v, the queue takes %v; expected just under %v", lead, delay, maxDelay)
+		}
+	}
+}

@@ -13,8 +13,8 @@ import (
 
 const (
 	// largeBatchSize of unsynced entries starts a commit before the commit
-	// interval has passed, which bounds memory while the node catches up.
-	largeBatchSize = 3 * ioBufferSize / 4
+	// interval has passed, which bounds memory while the node catches up. It exceeds a round at the peak.
+	largeBatchSize = 3 * ioBufferSize / 2
 	// indexSyncDelay is the time after a commit at which the index is synced, unless a later commit's notes have taken its place.
 	// With the commit interval, it is thus durable within 1 s of an append.
 	indexSyncDelay = 750 * time.Millisecond

@@ -224,3 +224,20 @@ func FuzzDecodeNote(f *testing.F) {
 		}
 	})
 }
+
+func TestScheduleSyncPostponesOrAdvancesOneCommit(t *testing.T) {
+	runOnFaultyDisk(t, Options{}, func(t *testing.T, disk *faultyDisk) {
+		log := disk.Log()
+		for _, delay := range []time.Duration{3 * commitInterval, commitInterval / 5} {
+			log.ScheduleSync(delay)
+			appendMessages(log, 1, 100)
+			advanceTime(delay - time.Millisecond)
+			require.Equal(t, "the unsynced entries before the delay", log.End()-log.SyncedEnd(), 1)
+			advanceTime(2 * time.Millisecond)
+			require.Equal(t, "the unsynced entries after the delay", log.End()-log.SyncedEnd(), 0)
+		}
+		appendMessages(log, 1, 100)
+		advanceTime(commitInterval)
+		require.Equal(t, "the unsynced entries after the interval", log.End()-log.SyncedEnd(), 0)
+	})
+}
