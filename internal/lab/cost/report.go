@@ -22,6 +22,7 @@ type Report struct {
 	// CPUShare is of one core.
 	CPUShare, MaxDirectoryCPUShare       float64
 	WakeUpRate, CellRate, TreeRate       float64
+	LateCellRate, SlotExtensionSeconds   float64
 	DatagramRate, FrameRate, IngressRate float64
 	AllocationRate, AllocatedByteRate    float64
 	MaxPSSBytes, MaxDirectoryPSSBytes    uint64
@@ -34,6 +35,8 @@ type sample struct {
 	readTime      time.Time
 	deliveryCount int
 	counters      map[string]uint64
+	// slotExtensionSeconds is not cumulative.
+	slotExtensionSeconds float64
 }
 
 func sampleNodesAt(ctx context.Context, cluster *devnet.Cluster, deliveries *ledger, readTime time.Time) ([]sample, error) {
@@ -44,7 +47,7 @@ func sampleNodesAt(ctx context.Context, cluster *devnet.Cluster, deliveries *led
 	for index, node := range cluster.Nodes[:len(samples)] {
 		status, err := node.Client.GetStatus(ctx)
 		if err == nil {
-			samples[index] = sample{readTime: time.Now(), counters: status.Counters, deliveryCount: deliveries.countDeliveries(index)}
+			samples[index] = sample{readTime: time.Now(), counters: status.Counters, deliveryCount: deliveries.countDeliveries(index), slotExtensionSeconds: status.SlotExtensionSeconds}
 			samples[index].Usage, err = ReadUsage(cluster.GetPID(index))
 		}
 		if err != nil {
@@ -104,6 +107,7 @@ func buildReport(nodes []devnet.Node, firstSamples, lastSamples []sample, delive
 			&report.CPUShare:          cpuSeconds,
 			&report.WakeUpRate:        float64(last.WakeUpCount - first.WakeUpCount),
 			&report.CellRate:          getIncrease("cells_accepted"),
+			&report.LateCellRate:      getIncrease("cells_dropped_late") + getIncrease("cells_dropped_unsent"),
 			&report.TreeRate:          getIncrease("trees_emitted"),
 			&report.DatagramRate:      getIncrease("transport_datagrams_sent"),
 			&report.FrameRate:         getIncrease("transport_frames_sent"),
@@ -113,6 +117,7 @@ func buildReport(nodes []devnet.Node, firstSamples, lastSamples []sample, delive
 		} {
 			*mean += (increase/seconds - *mean) / measuredCount
 		}
+		report.SlotExtensionSeconds = max(report.SlotExtensionSeconds, last.slotExtensionSeconds)
 		report.MaxPSSBytes = max(report.MaxPSSBytes, last.PSSBytes)
 	}
 	return report, nil
@@ -138,6 +143,7 @@ func (report Report) WriteText(output io.Writer) {
 		report.WakeUpRate, report.CellRate, report.DatagramRate, report.FrameRate, report.IngressRate/1e3, report.AllocationRate, report.AllocatedByteRate/1e3)
 	cellRate, treeRate := computeExpectedRates()
 	fmt.Fprintf(output, "%.2f trees a second; among %d members at full pace, a node has %.2f trees and mixes %.1f cells\n", report.TreeRate, MemberCount, treeRate, cellRate)
+	fmt.Fprintf(output, "%.2f late cells a second; the slots end %.0f ms longer\n", report.LateCellRate, 1e3*report.SlotExtensionSeconds)
 	if report.DeliveryRate > 0 {
 		fmt.Fprintf(output, "Release to 99%%: p50 %.2f s, p99 %.2f s\n", report.MedianLatency.Seconds(), report.P99Latency.Seconds())
 		fmt.Fprintf(output, "%.1f deliveries per second, all correct, at %.1f µs each\n", report.DeliveryRate, 1e6*report.CPUShare/report.DeliveryRate)
