@@ -2,7 +2,6 @@ package onion
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"io"
 
@@ -69,7 +68,8 @@ func (own *x25519Cipher) getFirstHopAgreement(random io.Reader, round uint64, fi
 
 // maskKey converts between a reused ephemeral key and the start of a header with associatedData.
 func maskKey(key x25519.Key, associatedData []byte) x25519.Key {
-	digest := sha256.Sum256(associatedData)
-	subtle.XORBytes(key[:], key[:], digest[:])
+	for index, mask := range sha256.Sum256(associatedData) {
+		key[index] ^= mask
+	}
 	return key
 }
