@@ -145,7 +145,7 @@ func (gossip *Gossip) getOfferTime(neighbor *link) clock.Local {
 func (gossip *Gossip) piggybackAnnouncement(now clock.Local, neighbor *link) {
 	a := &neighbor.announcer
 	if neighbor.pending != nil && a.hasHello && now.Sub(a.lastStatusAt) >= announceTickInterval && (gossip.addOffers(now, neighbor) || neighbor.isStatusDue(now) ||
-		max(neighbor.status.Height, a.lastStatus.Height) < gossip.Inbox.Chain.Head().Height) {
+		now.Sub(a.lastStatusAt) > keepaliveInterval/3 || max(neighbor.status.Height, a.lastStatus.Height) < gossip.Inbox.Chain.Head().Height) {
 		gossip.announce(now, neighbor)
 	}
 }

@@ -2,8 +2,8 @@ package gossip
 
 import "time"
 
-// keepaliveInterval is the longest time between two Status parts. It exceeds a round, whose offers have one.
-const keepaliveInterval = 1250 * time.Millisecond
+// keepaliveInterval is the longest time between two Status parts. A frame that leaves anyway has one after a third of it.
+const keepaliveInterval = 2 * time.Second
 
 // Local choices: links.
 const (

@@ -62,7 +62,7 @@ type gatheredMessage struct {
 // and sends it to the entry relays of its stripe if it is new. They push it with those of round.
 func (gossip *Gossip) Release(now clock.Instant, round uint64, released *message.Message) {
 	lastSerial, origin := gossip.Inbox.GetLastSerial(), gossip.getOrigin(now, round, maxReleaseDelay, gossip.getMaxReleaseLead())
-	if gossip.isBusy() && origin <= now.Local {
+	if gossip.isBusy() && origin != 0 {
 		gossip.scheduleRoundSync(now.Local, origin)
 	}
 	if gossip.isDiskBehind() || gossip.Inbox.Add(now, released) != inbox.ResultAdded || len(gossip.stripes) == 0 {
@@ -132,7 +132,8 @@ func (gossip *Gossip) HandleRelease(now clock.Instant, release *wire.Release) {
 func (gossip *Gossip) getGatherDelay() time.Duration { return gossip.getGuard() + gatherMargin }
 
 func (gossip *Gossip) gatherMessage(now clock.Instant, pushed wire.Push, origin clock.Local) {
-	dueAt := now.ToLocal(gossip.getReleaseTime(pushed.Round)).Add(gossip.getGatherDelay() + gossip.timetable.GetSlotExtension(pushed.Round))
+	delay := gossip.getGatherDelay() + gossip.timetable.GetSlotExtension(pushed.Round) + gossip.getStagger(pushed.Round, gossip.getStripeIndex(pushed.Body))
+	dueAt := now.ToLocal(gossip.getReleaseTime(pushed.Round)).Add(delay)
 	if dueAt < now.Local { // Each further frame passes through the whole tree, so late messages share one.
 		dueAt = getNextMultiple(now.Local, dueAt, announceTickInterval)
 	}

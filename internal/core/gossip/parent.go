@@ -59,8 +59,9 @@ func (gossip *Gossip) updateRoutes(now clock.Instant) {
 		s.previousCount, s.pushedCount, s.pulledCount = s.pushedCount, 0, 0
 		gossip.selectParent(now.Local, index)
 	}
-	round := gossip.FindNextRound(now.Network.Add(gossip.timetable.RoundDuration()/4 - gossip.deadline))
-	gossip.updatedAt, gossip.nextUpdateAt = now.Local, gossip.roundUpToAnnounceTick(now.ToLocal(gossip.getReleaseTime(round)).Add(gossip.deadline))
+	delay := gossip.getOriginDelay(gossip.FindNextRound(now.Network)) + gossip.deadline
+	round := gossip.FindNextRound(now.Network.Add(gossip.timetable.RoundDuration()/4 - delay))
+	gossip.updatedAt, gossip.nextUpdateAt = now.Local, gossip.roundUpToAnnounceTick(now.ToLocal(gossip.getReleaseTime(round)).Add(delay))
 }
 
 // updateLateness removes what three quarters of the links share. That comes from failures further up, and would end all routes.

@@ -29,6 +29,10 @@ const (
 	minStripedRelayCount = 24
 	// A round's times count from extensionFactor slot extensions after its release, because those show that all hops are slow.
 	extensionFactor = 4
+	// Nodes that share a host would then saturate it together, and delay their cells. So the entry relays also stagger
+	// the stripes over staggerFactor extensions, up to maxStaggerPercent of the time until the next release.
+	staggerFactor     = 6
+	maxStaggerPercent = 75
 	// minBusyBodyCount is the least Gossip.recentBodyCount of a busy node.
 	minBusyBodyCount = 20
 	// maxRoundLag bounds the rounds between the emission of a tree and the pushes of its message.
@@ -117,18 +121,33 @@ func (gossip *Gossip) FindNextRound(now clock.Network) uint64 {
 	return round
 }
 
-// getOrigin returns the time from which the promises and the deadline of round count. It is 0 unless that
+// getOrigin returns the time from which the deadline of round counts. It is 0 unless that
 // is at most maxAge ago, and the release at most maxLead ahead, because a neighbor can name any round.
 func (gossip *Gossip) getOrigin(now clock.Instant, round uint64, maxAge, maxLead time.Duration) clock.Local {
 	if gossip.timetable.GetRound(now.Network)+1-round > maxRoundLag {
 		return 0
 	}
 	releasedAt := now.ToLocal(gossip.getReleaseTime(round))
-	origin := releasedAt.Add(extensionFactor * gossip.timetable.GetSlotExtension(round))
+	origin := releasedAt.Add(gossip.getOriginDelay(round))
 	if now.Local.Sub(origin) > maxAge || releasedAt.Sub(now.Local) > maxLead {
 		return 0
 	}
 	return origin
+}
+
+// getOriginDelay returns the time from the release of round to its origin.
+func (gossip *Gossip) getOriginDelay(round uint64) time.Duration {
+	return extensionFactor*gossip.timetable.GetSlotExtension(round) + gossip.getStagger(round, len(gossip.stripes))
+}
+
+// getStagger returns how long the entry relays hold the stripe with index in round, beyond the first stripe.
+func (gossip *Gossip) getStagger(round uint64, index int) time.Duration {
+	extension := gossip.timetable.GetSlotExtension(round)
+	if extension == 0 || index == 0 {
+		return 0
+	}
+	interval := time.Duration(gossip.Availability.GetStride(gossip.timetable.GetRoundStart(round))) * gossip.timetable.RoundDuration()
+	return min(staggerFactor*extension, interval*maxStaggerPercent/100) * time.Duration(index) / time.Duration(len(gossip.stripes))
 }
 
 // getGuard returns the longest one-way delay, with the error of network time.

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/uplink"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
@@ -258,5 +260,32 @@ func TestBusyNodeSyncsOnceForMostOfARoundAndSoonAfterALatePush(t *testing.T) {
 	}
 	if len(delays) != 3 || delays[0] < 250*time.Millisecond || delays[1] != 0 || delays[2] != minSyncInterval-20*time.Millisecond {
 		t.Errorf("syncs were scheduled after %v; expected one for the first three pushes, and prompt ones for the others", delays)
+	}
+}
+
+func TestExtendedSlotsStaggerTheStripes(t *testing.T) {
+	n := newStripedNetwork(t)
+	const extension = 100 * time.Millisecond
+	var pushTimes [testStripeCount]clock.Local
+	requestCount := 0
+	for _, observed := range n.peers {
+		observed.timetable.SetExtensionSource(func(clock.Network) time.Duration { return extension })
+		observed.editFrame = func(frame *wire.Frame) {
+			requestCount += len(frame.Requests)
+			for _, pushed := range frame.Pushes {
+				index := observed.getStripeIndex(pushed.Body)
+				pushTimes[index] = cmp.Or(pushTimes[index], n.now.Local)
+			}
+		}
+	}
+	n.run(2 * time.Second)
+	n.runUntilRelease()
+	n.isChainStopped = true // The directory is an entry relay, and would list its stripe at once.
+	messages := n.signSingles(3 * roundMessageCount)
+	n.release(n.peers[20], messages...)
+	n.run(3 * time.Second)
+	n.assertLogEnds(n.peers, len(messages))
+	if !slices.IsSorted(pushTimes[:]) || pushTimes[testStripeCount-1].Sub(pushTimes[0]) < staggerFactor*extension*3/4 || requestCount > stripedPeerCount {
+		t.Errorf("the stripes began at %v, with %d requests", pushTimes, requestCount)
 	}
 }

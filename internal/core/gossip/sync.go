@@ -30,14 +30,14 @@ func (gossip *Gossip) schedulePushSync(now, origin clock.Local) {
 	if now.Sub(origin) > schedule.delay {
 		schedule.delay += syncQuantileStep
 	}
-	schedule.delay = min(schedule.delay-syncQuantileStep/syncQuantileDivisor, gossip.deadline)
+	schedule.delay = min(max(schedule.delay-syncQuantileStep/syncQuantileDivisor, 0), gossip.deadline)
 	gossip.scheduleRoundSync(now, origin)
 }
 
 // scheduleRoundSync defers the sync of a round only at a busy node, because another has few syncs to save.
 func (gossip *Gossip) scheduleRoundSync(now, origin clock.Local) {
 	if gossip.isBusy() {
-		gossip.scheduleSync(now, min(origin, now).Add(gossip.syncs.delay))
+		gossip.scheduleSync(now, min(origin.Add(gossip.syncs.delay), now.Add(gossip.deadline)))
 	} else {
 		gossip.scheduleSync(now, now)
 	}
