@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -151,5 +152,42 @@ func TestMostGatewaysSurviveAnUpdate(t *testing.T) {
 	}
 	if keptCount < 970 {
 		t.Errorf("%d of 1,000 gateways have stayed; expected about 990", keptCount)
+	}
+}
+
+// countCellPeers returns the members to which member may send cells, and the relays that may send it any, in the rounds from first to last.
+func countCellPeers(duties *schedule.Schedule, member roster.Index, first, last uint64) int {
+	peers := map[roster.Index]bool{}
+	for round := first; round <= last; round++ {
+		if round != first && duties.GetFirstHopPeriod(round) == duties.GetFirstHopPeriod(round-1) {
+			continue
+		}
+		for _, parent := range duties.ListParents(round, member) {
+			peers[parent] = true
+		}
+		for layer := 1; layer <= duties.Roster().Parameters.Fanout.LayerCount(); layer++ {
+			group, maySend := duties.GetChildGroup(round, layer, member)
+			for index := 0; maySend && index < group.Size; index++ {
+				peers[duties.GetPoolMember(round, layer, group.GetOffset(index))] = true
+			}
+		}
+	}
+	return len(peers)
+}
+
+func TestOutboundRelayFitsIntoASmallNATTable(t *testing.T) {
+	const memberCount, epochStart = 10_000, 7 * schedule.EpochRoundCount
+	for _, outboundCount := range []int{4000, 5600} {
+		duties := schedule.New(newMixedNetwork(t, memberCount, outboundCount).Roster)
+		// The flows last for 180 s, and open 20 s early. The window includes a change of the epoch.
+		roundCount := uint64(200 * time.Second / duties.RoundDuration())
+		var counts []int
+		for member := range roster.Index(500) {
+			counts = append(counts, countCellPeers(duties, member, epochStart-roundCount+1, epochStart))
+		}
+		if slices.Sort(counts); counts[len(counts)-1] > 600 {
+			t.Errorf("with %d outbound relays, one has %d peers for cells; expected at most 600", outboundCount, counts[len(counts)-1])
+		}
+		t.Logf("%d outbound relays: a median of %d peers, and up to %d", outboundCount, counts[len(counts)/2], counts[len(counts)-1])
 	}
 }
