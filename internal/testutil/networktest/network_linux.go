@@ -38,6 +38,8 @@ const (
 type Spec struct {
 	// Relays precede Desks, which do not relay. IdleMembers are further desks in the roster that never run.
 	Relays, Desks, IdleMembers int
+	// OutboundRelays are between Relays and Desks, in a network without HasOperator.
+	OutboundRelays int
 	// Directories replaces the default count of directories.
 	Directories int
 	// History and HistoryBytes limit what relays keep for others, and each node's own retention.
@@ -109,10 +111,10 @@ func getPeerAddress(port int) netip.AddrPort {
 func (network *Network) generate(spec Spec) {
 	var err error
 	network.generated, err = devnet.Generate(filepath.Join(network.directory, "devnet"), devnet.Spec{
-		NodeCount: spec.Relays + spec.Desks + spec.IdleMembers, BasePort: basePort, DirectoryCount: spec.Directories,
+		NodeCount: spec.Relays + spec.OutboundRelays + spec.Desks + spec.IdleMembers, BasePort: basePort, DirectoryCount: spec.Directories,
 		EditRoster: func(parameters *roster.Parameters, members []roster.Member) {
 			for index := spec.Relays; index < len(members); index++ {
-				members[index].IsRelay, members[index].Address = false, netip.AddrPort{}
+				members[index].IsRelay, members[index].Address = index < spec.Relays+spec.OutboundRelays, netip.AddrPort{}
 			}
 			if spec.EditParameters != nil {
 				spec.EditParameters(parameters)
@@ -124,7 +126,7 @@ func (network *Network) generate(spec Spec) {
 		},
 	})
 	network.CheckNoError(err)
-	for index, generated := range network.generated.Nodes[:spec.Relays+spec.Desks] {
+	for index, generated := range network.generated.Nodes[:spec.Relays+spec.OutboundRelays+spec.Desks] {
 		node := network.newNode(fmt.Sprint("node ", index), filepath.Dir(generated.ConfigFile), "node", "--config", generated.ConfigFile)
 		node.Node, node.Port = generated, basePort+2*index
 		node.startRecording()

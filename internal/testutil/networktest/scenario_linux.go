@@ -70,7 +70,7 @@ func (scenario Scenario) runTest(t *testing.T) {
 	if scenario.Spec.Release != "" {
 		buildRelease(t, scenario.Spec.Release, getReleasePath(directory))
 	}
-	nodeCount := max(scenario.Spec.Relays+scenario.Spec.Desks, 1)
+	nodeCount := max(scenario.Spec.Relays+scenario.Spec.OutboundRelays+scenario.Spec.Desks, 1)
 	if scenario.RunsAlone {
 		nodeCount = *maxNodeCount
 	}
