@@ -91,9 +91,7 @@ func (relay *Relay) SendDueCells(now clock.Local) {
 func (relay *Relay) GetUploadExcess() time.Duration {
 	const crowdingFactor, cellWireSize = 1.4, wire.CellBodySize * 3 / 2
 	parameters := &relay.Roster.Parameters
-	// All colluders can be public relays, whose pools are then more crowded than the others.
-	classFactor := (1 - schedule.ComputeAbsenceLimit(relay.Roster)) / (1 - schedule.ComputeSegmentAbsenceLimit(relay.Roster, false))
-	duration := relay.Uplink.GetDuration(int(classFactor * crowdingFactor * cellWireSize * relay.Schedule.GetMeanBatchSize(1)))
+	duration := relay.Uplink.GetDuration(int(max(relay.firstPoolCrowding, 1) * crowdingFactor * cellWireSize * relay.Schedule.GetMeanBatchSize(1)))
 	// Batches vary, and the duties of different rounds can overlap.
 	return max(duration-roster.ToDuration(parameters.SlotMs-parameters.GuardMs), 0) * 5 / 2
 }

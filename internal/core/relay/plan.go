@@ -71,6 +71,7 @@ func (relay *Relay) planEmission(round uint64) *emission {
 	if planned.eligibleShare = planned.sampler.GetMeanEligibleShare(); !generation.Parameters.HasDecoys() {
 		return planned
 	}
+	relay.firstPoolCrowding = planned.eligibleShare / generation.schedule.GetEligibleShare(round, 1, schedule.Group{Size: generation.schedule.GetPoolSize(1)}, planned.absence)
 	var firstHops, recipients []roster.Index
 	for range int(generation.Parameters.TreesPerRound) * generation.GetTreeRate(relay.Self) {
 		next := route{mergePairs: planned.sampler.SampleMergeRelays()}
