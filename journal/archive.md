@@ -37,6 +37,18 @@ The archive is a second state machine with a mutex of its own. Its storage can t
 **CPU time.** In `treecast-lab cost --nodes 12 --duration 45s`, each relay holds half of all tips. The archive had 1.9% of the samples of `perf`, nearly
 all for writing pieces, and its idle work 0.05% without the wake-up. Among 50,000 relays, each holds 0.06% of the tips and ticks once a second.
 
+**The peak.** In `scenarios/backfill.toml`, a tenth of the desks backfill at the peak load, 4% of the peers vanish, and 20% drop, withhold or forge. Each row is one
+pair of runs with one seed. Every backfill was complete, and no tip was lost or late. The second row has an absence of 150 s instead of 40 s, and measures from 170 to 200 s.
+
+| Peers, seed | p99 of the last phase: with, and without the archive | Least honest copies at the end | A desk's mean rate, of 10 to 25 Mbit/s |
+|---|---|---|---|
+| 3,000, 5801 | 5.76 s, 5.76 s | 19 | 1.4 Mbit/s |
+| 600, 5802 | 8.83 s, 8.88 s | 20 | 9.8 Mbit/s |
+
+The first row is a weak test of the p99, because its 300 desks lack the same two ranges, so only 2% of the relays serve, and they limit the rate. In the second,
+backfill takes about 1.1 Mbit/s per honest relay. That is what a tenth of 50,000 desks at 10 Mbit/s would take once they have dispersed. An earlier pair among 1,000 peers,
+before stripes, gave 8.87 and 8.74 s.
+
 **50,000 relays.** The real assignment of a week's 29,532 ranges, with 15,000 random relays faulty and 2,000 consecutive ones gone, left every range at least 10 holders.
 Each relay held 4 to 39 ranges, which is at most 0.7 GB. Finding a relay's own ranges after a new roster takes up to 56 ms.
 
@@ -49,6 +61,6 @@ Each relay held 4 to 39 ranges, which is at most 0.7 GB. Finding a relay's own r
 
 ## What remains
 
-- A crowd that returns together asks the same 32 holders first. It disperses only by failing there.
+- A crowd that returns together asks the same 32 holders first. It disperses only by failing there. By calculation from the first row, 5,000 desks need about an hour to pass the newest range.
 - A desk keeps all desks' replies, because it has no secret. That can exceed `kept_size` long before its own matches do.
 - No holder audits another, or reads its own pieces unasked.
