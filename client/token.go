@@ -37,6 +37,8 @@ type NamedToken struct {
 	Name      string    `json:"name"`
 	Scopes    []Scope   `json:"scopes"`
 	CreatedAt time.Time `json:"created_at"`
+	// Person, or else Name, says which tokens share their counts of new matches and follow the same watches.
+	Person string `json:"person,omitempty"`
 	// Token is the secret. Only CreateToken returns it, because the node does not store it.
 	Token string `json:"token,omitempty"`
 }
@@ -48,7 +50,16 @@ type TokenList struct {
 
 // CreateToken returns a new token for New. Like the other methods for tokens, it needs the node's api_token.
 func (client *Client) CreateToken(ctx context.Context, name string, scopes ...Scope) (NamedToken, error) {
-	return requestJSON[NamedToken](ctx, client, http.MethodPost, "/v1/tokens", newQuery("name", name, "scope", JoinScopes(scopes)))
+	return client.CreatePersonalToken(ctx, NamedToken{Name: name, Scopes: scopes})
+}
+
+// CreatePersonalToken is CreateToken for the Name, Person and Scopes of token.
+func (client *Client) CreatePersonalToken(ctx context.Context, token NamedToken) (NamedToken, error) {
+	return requestJSON[NamedToken](ctx, client, http.MethodPost, "/v1/tokens", token.newQuery())
+}
+
+func (token NamedToken) newQuery() url.Values {
+	return newQuery("name", token.Name, "scope", JoinScopes(token.Scopes), "person", token.Person)
 }
 
 // ListTokens returns the named tokens in the order of their names.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 )
 
 // AnyWatch as a Filter.Watch selects the matches of all watches.
@@ -15,7 +16,7 @@ type Watch struct {
 	Query string `json:"query"`
 	// HasWholeWords is as in Filter.
 	HasWholeWords bool `json:"whole_words,omitempty"`
-	// SeenCursor is the end of the log at the watch's creation, or the cursor of the latest MarkWatchSeen.
+	// SeenCursor is the end of the log at the watch's creation, or the cursor of this person's latest MarkWatchSeen.
 	SeenCursor string `json:"seen_cursor"`
 	// NewCount is the number of matches after SeenCursor, and of those that backfill has added since.
 	NewCount uint64 `json:"new_count"`
@@ -23,6 +24,8 @@ type Watch struct {
 	HasGap bool `json:"has_gap,omitempty"`
 	// KeptCount is the number of matches that the node keeps apart from its log. Search finds them.
 	KeptCount uint64 `json:"kept_count,omitempty"`
+	// IsUnfollowed: the caller's person does not follow the watch, so NewCount is 0.
+	IsUnfollowed bool `json:"unfollowed,omitempty"`
 }
 
 // WatchList is the response to GET /v1/watches.
@@ -58,9 +61,14 @@ func (client *Client) SaveWatch(ctx context.Context, watch Watch) error {
 	return client.changeWatch(ctx, http.MethodPut, watch.Name, Filter{Match: watch.Query, HasWholeWords: watch.HasWholeWords}.newQuery())
 }
 
-// MarkWatchSeen advances a watch's SeenCursor to cursor, or to the end of the log if that is empty.
+// MarkWatchSeen advances the caller's own SeenCursor of a watch to cursor, or to the end of the log if that is empty.
 func (client *Client) MarkWatchSeen(ctx context.Context, name, cursor string) error {
 	return client.changeWatch(ctx, http.MethodPatch, name, newQuery("seen_cursor", cursor))
+}
+
+// FollowWatch sets whether the node counts a watch's new matches for the caller's person, as it does by default.
+func (client *Client) FollowWatch(ctx context.Context, name string, isFollowed bool) error {
+	return client.changeWatch(ctx, http.MethodPatch, name, newQuery("follow", strconv.FormatBool(isFollowed)))
 }
 
 // RemoveWatch erases a watch and its kept matches. An unknown name gives CodeNotFound.

@@ -36,7 +36,7 @@ func TestOtherOriginsAreRefusedEvenWithTheToken(t *testing.T) {
 
 // newHandlerFixture has no server and no store, so that it can run under synctest.
 func newHandlerFixture(apiToken, sessionDirectory string) *fixture {
-	return &fixture{handler: NewHandler(apiToken, sessionDirectory, &fakeBackend{}, logStorage{LogReader: repeatingLog{}})}
+	return &fixture{handler: NewHandler(apiToken, sessionDirectory, &fakeBackend{}, logStorage{LogReader: repeatingLog{}, WatchStorage: unreadableWatches{}})}
 }
 
 // createCredential posts to target with token, and returns the new token.

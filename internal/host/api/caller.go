@@ -25,6 +25,7 @@ const (
 	accessRead
 	accessSend
 	accessCurate
+	accessReadOrCurate
 	accessMetrics
 	// accessLogin and accessAPIToken refuse a session, which could otherwise outlive its expiry.
 	accessLogin
@@ -40,6 +41,8 @@ var scopesByRule = map[accessRule][]client.Scope{
 	accessCurate:   {client.ScopeCurate},
 	accessMetrics:  {client.ScopeMetrics},
 	accessLogin:    {client.ScopeRead},
+
+	accessReadOrCurate: {client.ScopeRead, client.ScopeCurate},
 }
 
 func (c caller) hasScope(scope client.Scope) bool {

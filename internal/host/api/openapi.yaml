@@ -376,10 +376,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: markWatchSeen
-      summary: Advance the cursor after which matches count as new
+      summary: Advance the cursor after which matches count as new, or stop counting them
+      description: It affects only the tokens of the caller's person, so the scope read suffices.
       parameters:
         - $ref: "#/components/parameters/WatchName"
-        - {name: seen_cursor, in: query, schema: {type: string}, description: By default the end of the log.}
+        - {name: seen_cursor, in: query, schema: {type: string}, description: "By default the end of the log, unless follow is given."}
+        - {name: follow, in: query, schema: {type: boolean}, description: Whether the node counts the new matches for this person.}
       responses:
         "200": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
@@ -465,6 +467,7 @@ paths:
       parameters:
         - {name: name, in: query, required: true, schema: {type: string}, description: Printable text of at most 64 bytes that no other token has.}
         - {name: scope, in: query, required: true, explode: false, schema: {$ref: "#/components/schemas/Scopes"}}
+        - {name: person, in: query, schema: {type: string}, description: "Tokens with the same person, by default their name, share their counts of new matches."}
       responses:
         "201":
           description: The token, with the only copy of its secret.
@@ -611,6 +614,7 @@ components:
         name: {type: string}
         scopes: {$ref: "#/components/schemas/Scopes"}
         created_at: {type: string, format: date-time}
+        person: {type: string}
         token: {type: string, description: The secret. Only its creation returns it.}
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
     Error:
@@ -722,6 +726,7 @@ components:
         seen_cursor: {type: string}
         whole_words: {type: boolean}
         kept_count: {type: integer, minimum: 1, description: The matches that are kept apart from the log.}
+        unfollowed: {type: boolean, description: "Present if the caller's person does not follow the watch, whose new_count is then 0."}
         new_count: {type: integer, minimum: 0, description: The matches after seen_cursor.}
         has_gap: {type: boolean, description: "Present if entries after seen_cursor were missed, removed or damaged before they were counted."}
     Entry:

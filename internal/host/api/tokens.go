@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -20,26 +22,41 @@ const (
 
 var allScopes = []client.Scope{client.ScopeRead, client.ScopeSend, client.ScopeCurate, client.ScopeMetrics}
 
-func (handler *handler) serveTokenCreation(writer http.ResponseWriter, _ *http.Request, query url.Values) error {
-	name := query.Get("name")
+func checkTokenName(parameter, name string) error {
 	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) }
 	if strings.Trim(name, ". ") == "" || len(name) > maxTokenNameSize || !utf8.ValidString(name) || strings.ContainsFunc(name, isUnprintable) {
-		return newError(client.CodeInvalidRequest, "name is %.100q; expected printable text of 1 to %d bytes, not only dots and spaces", name, maxTokenNameSize)
+		return newError(client.CodeInvalidRequest, "%s is %.100q; expected printable text of 1 to %d bytes, not only dots and spaces", parameter, name, maxTokenNameSize)
 	}
-	var scopes []client.Scope
-	for text := range strings.SplitSeq(query.Get("scope"), ",") {
+	return nil
+}
+
+// parseToken returns the token that query describes. scopeList may have only allowedScopes.
+func parseToken(query url.Values, scopeList string, allowedScopes []client.Scope) (client.NamedToken, error) {
+	token := client.NamedToken{Name: query.Get("name"), Person: query.Get("person")}
+	if err := cmp.Or(checkTokenName("name", token.Name), checkTokenName("person", cmp.Or(token.Person, token.Name))); err != nil {
+		return token, err
+	}
+	for text := range strings.SplitSeq(scopeList, ",") {
 		scope := client.Scope(strings.ToLower(strings.TrimSpace(text)))
-		if !slices.Contains(allScopes, scope) {
-			return newError(client.CodeInvalidRequest, "scope has %.100q; expected one or more of %s", text, client.JoinScopes(allScopes))
+		if !slices.Contains(allowedScopes, scope) {
+			return token, newError(client.CodeInvalidRequest, "scope has %.100q; expected one or more of %s", text, client.JoinScopes(allowedScopes))
 		}
-		if !slices.Contains(scopes, scope) {
-			scopes = append(scopes, scope)
+		if !slices.Contains(token.Scopes, scope) {
+			token.Scopes = append(token.Scopes, scope)
 		}
+	}
+	return token, nil
+}
+
+func (handler *handler) serveTokenCreation(writer http.ResponseWriter, _ *http.Request, query url.Values) error {
+	described, err := parseToken(query, query.Get("scope"), allScopes)
+	if err != nil {
+		return err
 	}
 	tokens := handler.auth.tokens
 	tokens.writeMutex.Lock()
 	defer tokens.writeMutex.Unlock()
-	created, err := tokens.createToken(name, scopes)
+	created, err := tokens.createToken(described)
 	if err == nil {
 		writeJSON(writer, http.StatusCreated, created)
 	}
@@ -59,22 +76,31 @@ func (handler *handler) serveTokenList(writer http.ResponseWriter, _ *http.Reque
 	return nil
 }
 
-// serveTokenRevocation also closes the named tokens' channels once no token is left that could own one.
 func (handler *handler) serveTokenRevocation(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
-	tokens := handler.auth.tokens
-	tokens.writeMutex.Lock()
-	defer tokens.writeMutex.Unlock()
-	if err := tokens.revokeToken(strings.TrimPrefix(request.URL.Path, tokenPathPrefix)); err != nil {
+	handler.auth.tokens.writeMutex.Lock()
+	defer handler.auth.tokens.writeMutex.Unlock()
+	err := handler.revokeTokenLocked(request.Context(), strings.TrimPrefix(request.URL.Path, tokenPathPrefix))
+	if err == nil {
+		writeJSON(writer, http.StatusOK, struct{}{})
+	}
+	return err
+}
+
+// revokeTokenLocked also closes the named tokens' channels once no token is left that could own one. The caller holds the tokens' writeMutex.
+func (handler *handler) revokeTokenLocked(ctx context.Context, name string) error {
+	if err := handler.auth.tokens.revokeToken(name); err != nil || handler.backend.Backend == nil { // A waiting node has no backend.
 		return err
 	}
-	remaining, _ := tokens.listRecords() // revokeToken has loaded them.
-	canSend := func(record *tokenRecord) bool { return slices.Contains(record.Scopes, client.ScopeSend) }
-	if isWaiting := handler.backend.Backend == nil; !isWaiting && !slices.ContainsFunc(remaining, canSend) {
-		if err := handler.backend.closeEncryptedChannels(request.Context()); err != nil {
-			return fmt.Errorf("the token is revoked, but its channels are not closed: %w", err)
-		}
+	if handler.log != nil {
+		_ = handler.watches.changeWatches(handler.eraseStaleReadersLocked) // The next change of a reader's state repeats it.
 	}
-	writeJSON(writer, http.StatusOK, struct{}{})
+	remaining, _ := handler.auth.tokens.listRecords() // revokeToken has loaded them.
+	if slices.ContainsFunc(remaining, func(record *tokenRecord) bool { return slices.Contains(record.Scopes, client.ScopeSend) }) {
+		return nil
+	}
+	if err := handler.backend.closeEncryptedChannels(ctx); err != nil {
+		return fmt.Errorf("the token is revoked, but its channels are not closed: %w", err)
+	}
 	return nil
 }
 

@@ -122,18 +122,26 @@ func (table *tokenTable) getPath(record *tokenRecord) string {
 	return filepath.Join(table.directory, hex.EncodeToString(record.digest[:]))
 }
 
-// createToken returns the only copy of the new token's secret. The caller holds writeMutex.
-func (table *tokenTable) createToken(name string, scopes []client.Scope) (client.NamedToken, error) {
+// checkCreation returns an error unless a token named name can be added.
+func (table *tokenTable) checkCreation(name string) error {
 	switch records, err := table.listRecords(); {
 	case err != nil:
-		return client.NamedToken{}, err
+		return err
 	case findTokenIndex(records, name) >= 0:
-		return client.NamedToken{}, newError(client.CodeInvalidRequest, "a token named %q exists; revoke it, or choose another name", name)
+		return newError(client.CodeInvalidRequest, "a token named %q exists; revoke it, or choose another name", name)
 	case len(records) >= maxTokenCount:
-		return client.NamedToken{}, newError(client.CodeInvalidRequest, "this node has %d tokens, which is the limit; revoke one", len(records))
+		return newError(client.CodeInvalidRequest, "this node has %d tokens, which is the limit; revoke one", len(records))
+	}
+	return nil
+}
+
+// createToken returns created with the only copy of the new token's secret. The caller holds writeMutex.
+func (table *tokenTable) createToken(created client.NamedToken) (client.NamedToken, error) {
+	if err := table.checkCreation(created.Name); err != nil {
+		return client.NamedToken{}, err
 	}
 	secret := apitls.GenerateNamedToken(table.prefix)
-	created := client.NamedToken{Name: name, Scopes: scopes, CreatedAt: time.Now().UTC().Truncate(time.Second)}
+	created.CreatedAt = time.Now().UTC().Truncate(time.Second)
 	record := newTokenRecord(created, sha256.Sum256([]byte(secret)))
 	content, _ := json.Marshal(tokenFile{created, table.prefix}) // These types cannot fail.
 	if err := errors.Join(diskio.CreateDirectory(table.directory), diskio.WriteFileAtomically(table.getPath(record), content, 0o600)); err != nil {

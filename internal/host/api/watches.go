@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"treecast/client"
-	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 )
 
@@ -19,7 +17,7 @@ const (
 )
 
 func (handler *handler) serveWatchList(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
-	list, err := handler.watches.listWatches(request.Context())
+	list, err := handler.watches.listWatches(request.Context(), getCaller(request.Context()).getPerson())
 	if err == nil {
 		writeJSON(writer, http.StatusOK, list)
 	}
@@ -48,31 +46,10 @@ func (handler *handler) serveWatchCreation(writer http.ResponseWriter, request *
 	return handler.serveWatchChange(writer, func(watches []*parsedWatch) error {
 		if replaced, _ := findWatch(watches, created.Name); replaced != nil {
 			created.SeenCursor, created.SeenNumber = replaced.SeenCursor, replaced.SeenNumber
-		}
-		return handler.log.PutWatch(created)
-	})
-}
-
-// serveWatchCursor never moves a valid SeenCursor back, because several readers can share a watch.
-func (handler *handler) serveWatchCursor(writer http.ResponseWriter, request *http.Request, parameters url.Values) error {
-	seenCursor := cmp.Or(parameters.Get("seen_cursor"), handler.log.EndCursor())
-	if err := checkCursor(handler.log, seenCursor); err != nil {
-		return err
-	}
-	return handler.serveWatchChange(writer, func(watches []*parsedWatch) error {
-		watch, err := findWatch(watches, strings.TrimPrefix(request.URL.Path, watchPathPrefix))
-		if err != nil {
+		} else if err := handler.eraseStaleReadersLocked(watches); err != nil { // A lost watch may have had this name.
 			return err
 		}
-		seen := watch.Watch
-		if checkCursor(handler.log, seen.SeenCursor) != nil || inboxlog.CompareCursors(seenCursor, seen.SeenCursor) > 0 {
-			seen.SeenCursor = seenCursor
-		}
-		summary, err := handler.log.GetKeptStore().Summarize(watch.collection, seen.SeenNumber)
-		if summary.NewBackfillCount > 0 {
-			seen.SeenNumber = summary.LastNumber
-		}
-		return cmp.Or(err, handler.log.PutWatch(seen))
+		return handler.log.PutWatch(created)
 	})
 }
 

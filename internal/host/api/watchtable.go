@@ -29,6 +29,8 @@ type WatchStorage interface {
 	PutWatch(watch store.Watch) error
 	RemoveWatch(watch store.Watch) (existed bool, err error)
 	GetMatchCache() *matchcache.Cache
+	ListReaderStates() ([]store.ReaderState, error)
+	UpdateReaderStates(update func([]store.ReaderState) []store.ReaderState) error
 }
 
 // parsedWatch is a stored watch and its count of new matches, which exists only in memory.
@@ -40,6 +42,7 @@ type parsedWatch struct {
 	countedCursor string
 	matches       matchCount
 	hasGap        bool
+	isUnfollowed  bool
 	// earlyCounts has, by author key, the amendments that count once their tip arrives and matches.
 	earlyCounts recent.Map[string, matchCount]
 }
@@ -92,6 +95,8 @@ type watchTable struct {
 	rules atomic.Pointer[watchkeeper.RuleSet]
 	// stored is the list from which both were parsed.
 	stored []store.Watch
+	// watchesByPerson has the copies of watches that count, for each person who has listed them.
+	watchesByPerson map[string][]*parsedWatch
 }
 
 // getUnexcludedQuery selects everything while the exclusions are unreadable, so that the desk can still read its tips.
@@ -130,22 +135,27 @@ func (table *watchTable) reloadLocked() (watches []*parsedWatch, err error) {
 		return nil, err
 	}
 	if previous == nil || !slices.Equal(listExclusions(storedWatches), listExclusions(table.stored)) {
-		previous = new([]*parsedWatch)
+		table.watchesByPerson = map[string][]*parsedWatch{}
 	}
 	for _, rule := range rules.Rules {
-		watch, _ := findWatch(*previous, rule.Name)
-		if watch == nil || watch.Watch != rule.Watch {
-			watch = &parsedWatch{Rule: rule, collection: kept.GetWatchCollection(rule.Name), countedCursor: rule.SeenCursor}
-			if checkCursor(table.storage, rule.SeenCursor) != nil { // The log was lost, so all of the present one is new.
-				watch.countedCursor, watch.hasGap = "", true
-			}
-		}
-		watches = append(watches, watch)
+		watches = append(watches, &parsedWatch{Rule: rule, collection: kept.GetWatchCollection(rule.Name)})
 	}
 	table.stored = storedWatches
 	table.rules.Store(rules)
 	table.watches.Store(&watches)
 	return watches, nil
+}
+
+// reuseWatch returns the watch in previous that has rule, with its count, or else one that has counted nothing.
+func (table *watchTable) reuseWatch(previous []*parsedWatch, rule watchkeeper.Rule) *parsedWatch {
+	watch, _ := findWatch(previous, rule.Name)
+	if watch == nil || watch.Watch != rule.Watch {
+		watch = &parsedWatch{Rule: rule, collection: kept.GetWatchCollection(rule.Name), countedCursor: rule.SeenCursor}
+		if checkCursor(table.storage, rule.SeenCursor) != nil { // The log was lost, so all of the present one is new.
+			watch.countedCursor, watch.hasGap = "", true
+		}
+	}
+	return watch
 }
 
 func findWatch(watches []*parsedWatch, name string) (*parsedWatch, error) {
@@ -193,12 +203,15 @@ func (table *watchTable) changeWatches(change func([]*parsedWatch) error) error 
 }
 
 // listWatches counts toward the end of the log, with one read of each entry for all watches.
-func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, error) {
+func (table *watchTable) listWatches(ctx context.Context, person string) (client.WatchList, error) {
 	list := client.WatchList{Watches: []client.Watch{}}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	watches, err := table.reloadLocked()
-	list.IsCounting, list.RemovalCount = len(watches) > 0, table.removals.count
+	if err == nil {
+		watches, err = table.getPersonalWatchesLocked(person, watches)
+	}
+	list.IsCounting, list.RemovalCount = slices.ContainsFunc(watches, func(watch *parsedWatch) bool { return !watch.isUnfollowed }), table.removals.count
 	for entryCount := 0; err == nil && list.IsCounting && entryCount < maxCountedEntryCount; entryCount += batchEntryCount {
 		runtime.Gosched() // A node has one processor, and its relay must not wait for a count.
 		list.IsCounting, err = table.countBatch(watches)
@@ -213,17 +226,22 @@ func (table *watchTable) listWatches(ctx context.Context) (client.WatchList, err
 		}
 		summary, keptErr := table.storage.GetKeptStore().Summarize(watch.collection, watch.SeenNumber)
 		err = cmp.Or(err, keptErr)
-		list.Watches = append(list.Watches, client.Watch{
+		listed := client.Watch{
 			Name: watch.Name, Query: watch.Query, HasWholeWords: watch.Syntax == query.SyntaxWholeWords, SeenCursor: watch.SeenCursor,
 			NewCount: watch.matches.count + summary.NewBackfillCount, HasGap: watch.hasGap, KeptCount: summary.RecordCount,
-		})
+		}
+		if watch.isUnfollowed {
+			listed.IsUnfollowed, listed.NewCount, listed.HasGap = true, 0, false
+		}
+		list.Watches = append(list.Watches, listed)
 	}
 	return list, err
 }
 
-// countBatch counts the entries that follow the earliest countedCursor.
+// countBatch counts the entries that follow the earliest countedCursor of a followed watch, of which there must be one.
 func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err error) {
-	earliest := slices.MinFunc(watches, func(a, b *parsedWatch) int { return inboxlog.CompareCursors(a.countedCursor, b.countedCursor) })
+	followed := slices.DeleteFunc(slices.Clone(watches), func(watch *parsedWatch) bool { return watch.isUnfollowed })
+	earliest := slices.MinFunc(followed, func(a, b *parsedWatch) int { return inboxlog.CompareCursors(a.countedCursor, b.countedCursor) })
 	entries, nextCursor, err := table.storage.ReadEntries(earliest.countedCursor, batchEntryCount)
 	if err != nil {
 		return false, err
@@ -235,7 +253,7 @@ func (table *watchTable) countBatch(watches []*parsedWatch) (hasMore bool, err e
 		}
 	}
 	for watchIndex, watch := range watches {
-		if inboxlog.CompareCursors(watch.countedCursor, nextCursor) >= 0 {
+		if watch.isUnfollowed || inboxlog.CompareCursors(watch.countedCursor, nextCursor) >= 0 {
 			continue
 		}
 		isNew := false

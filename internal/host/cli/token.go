@@ -22,13 +22,14 @@ type tokenCommand struct {
 
 type tokenCreateCommand struct {
 	ConfigFlag
-	Name  string         `arg:"" help:"The token's name."`
-	Scope []client.Scope `required:"" placeholder:"SCOPE" help:"One or more of read, send, curate (change pins and watches) and metrics."`
+	Name   string         `arg:"" help:"The token's name."`
+	Scope  []client.Scope `required:"" placeholder:"SCOPE" help:"One or more of read, send, curate (change pins and watches) and metrics."`
+	Person string         `placeholder:"NAME" help:"Share the counts of new matches with this person's other tokens and devices. Default: the token's name."`
 }
 
 func (command *tokenCreateCommand) Run() error {
 	return command.callNode(func(ctx context.Context, nodeClient *client.Client) error {
-		created, err := nodeClient.CreateToken(ctx, command.Name, command.Scope...)
+		created, err := nodeClient.CreatePersonalToken(ctx, client.NamedToken{Name: command.Name, Person: command.Person, Scopes: command.Scope})
 		if err == nil {
 			_, err = fmt.Println(created.Token)
 		}

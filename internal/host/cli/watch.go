@@ -13,8 +13,11 @@ import (
 type watchCommand struct {
 	Add    watchAddCommand    `cmd:"" help:"Save a query under a name, or replace that name's query."`
 	List   watchListCommand   `cmd:"" help:"List the watches and their numbers of new matches."`
-	Seen   watchSeenCommand   `cmd:"" help:"Reset a watch's number of new matches."`
+	Seen   watchSeenCommand   `cmd:"" help:"Reset your own number of a watch's new matches."`
 	Remove watchRemoveCommand `cmd:"" help:"Erase a watch and its kept matches."`
+
+	Follow   watchFollowCommand   `cmd:"" help:"Count a watch's new matches for you, as by default."`
+	Unfollow watchUnfollowCommand `cmd:"" help:"Stop counting a watch's new matches for you. Your colleagues keep it."`
 }
 
 type watchAddCommand struct {
@@ -52,6 +55,9 @@ func (command *watchListCommand) Run() error {
 	_, _ = fmt.Fprintln(table, "NAME\tNEW\tQUERY") // Flush reports the error.
 	for _, watch := range watches {
 		newCount := fmt.Sprint(watch.NewCount)
+		if watch.IsUnfollowed {
+			newCount = "not followed"
+		}
 		if watch.HasGap {
 			newCount += " and a gap"
 		}
@@ -82,5 +88,24 @@ type watchRemoveCommand struct {
 func (command *watchRemoveCommand) Run() error {
 	return command.callNode(func(ctx context.Context, nodeClient *client.Client) error {
 		return printOnSuccess(nodeClient.RemoveWatch(ctx, command.Name), "removed")
+	})
+}
+
+type watchFollowCommand struct {
+	ConfigFlag
+	Name string `arg:"" help:"The watch's name."`
+}
+
+func (command *watchFollowCommand) Run() error {
+	return command.callNode(func(ctx context.Context, nodeClient *client.Client) error {
+		return printOnSuccess(nodeClient.FollowWatch(ctx, command.Name, true), "followed")
+	})
+}
+
+type watchUnfollowCommand watchFollowCommand
+
+func (command *watchUnfollowCommand) Run() error {
+	return command.callNode(func(ctx context.Context, nodeClient *client.Client) error {
+		return printOnSuccess(nodeClient.FollowWatch(ctx, command.Name, false), "unfollowed")
 	})
 }

@@ -117,9 +117,9 @@ func (list *listFile[Item]) writeItems(items []Item) error {
 // openLists erases the partial copies that a killed process has left, which may have items that the user removes later.
 func (store *Store) openLists(options inboxlog.Options) error {
 	store.pins, store.watches = newPinFile(store.directory, options), newWatchFile(store.directory, options)
-	store.amendments = newAmendmentFile(store.directory, options)
+	store.amendments, store.readers = newAmendmentFile(store.directory, options), newReaderFile(store.directory, options)
 	var err error
-	for _, path := range []string{store.pins.path, store.amendments.path, store.watches.path} {
+	for _, path := range []string{store.pins.path, store.amendments.path, store.watches.path, store.readers.path} {
 		err = errors.Join(err, diskio.RemovePartialCopies(options.Files, path))
 	}
 	return err

@@ -68,11 +68,14 @@ func TestListsAreBounded(t *testing.T) {
 
 func FuzzDecodeLists(f *testing.F) {
 	pins, watches := newPinFile("", inboxlog.Options{Network: testNetwork}), newWatchFile("", inboxlog.Options{Network: testNetwork})
+	readers := newReaderFile("", inboxlog.Options{Network: testNetwork})
+	f.Add(readers.appendItem(nil, ReaderState{"person", "name", "cursor", 1, true}))
 	f.Add(pins.appendItem(nil, newPin(1)))
 	f.Add(watches.appendItem(nil, Watch{Name: "name", Query: "query", SeenCursor: "cursor"}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checkListEncoding(t, pins, body)
 		checkListEncoding(t, watches, body)
+		checkListEncoding(t, readers, body)
 		_, _, _ = decodeVerdicts(body) // It must not panic.
 	})
 }

@@ -35,6 +35,7 @@ type Store struct {
 	pins       *listFile[inboxlog.Entry]
 	amendments *listFile[inboxlog.Entry]
 	watches    *listFile[Watch]
+	readers    *listFile[ReaderState]
 	// Kept has the messages that are kept apart from the log. keptMutex keeps a removed watch from getting further ones.
 	Kept      *kept.Store
 	keptMutex sync.Mutex
@@ -82,7 +83,7 @@ func (store *Store) open() (err error) {
 	if err := files.SyncDirectory(store.directory); err != nil {
 		return err
 	}
-	diskio.SyncExistingFiles(files, logger, store.directory, []string{outboxName, filepath.Base(store.pins.path), filepath.Base(store.watches.path)})
+	diskio.SyncExistingFiles(files, logger, store.directory, []string{outboxName, filepath.Base(store.pins.path), filepath.Base(store.watches.path), filepath.Base(store.readers.path)})
 	if store.database, err = directorydb.Open(files, store.directory, logger); err != nil {
 		return err
 	}

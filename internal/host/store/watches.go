@@ -83,13 +83,16 @@ func (store *Store) PutWatch(watch Watch) error {
 }
 
 // RemoveWatch durably erases the watch or exclusion that has the name of removed, and reports whether there was one.
-// It erases the kept matches first, so that a repeat completes a failed call.
+// It erases the kept matches and the readers' states first, so that a repeat completes a failed call.
 func (store *Store) RemoveWatch(removed Watch) (existed bool, err error) {
 	store.keptMutex.Lock()
 	defer store.keptMutex.Unlock()
 	if !removed.IsExclusion {
 		if err := store.Kept.RemoveCollections(func(collection kept.Collection) bool { return collection == kept.GetWatchCollection(removed.Name) }); err != nil {
 			return false, fmt.Errorf("%w: erase the kept matches: %w", ErrListNotWritten, err)
+		}
+		if _, err := store.readers.removeItem(func(state ReaderState) bool { return state.WatchName == removed.Name }); err != nil {
+			return false, err
 		}
 	}
 	return store.watches.removeItem(func(watch Watch) bool { return compareWatches(watch, removed) == 0 })

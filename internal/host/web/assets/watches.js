@@ -43,11 +43,13 @@ function renderWatches() {
   for (const watch of watches) {
     const button = buttonByName.get(watch.name) ?? createButton(watch.name);
     button.ariaCurrent = watch.name === getView().filter.watchName ? 'page' : null;
-    showText(button.lastChild, [watch.new_count && `${watch.new_count.toLocaleString('en')} new`, watch.has_gap && 'gap'].filter(Boolean).join(', '));
+    showText(button.lastChild, [watch.new_count && `${watch.new_count.toLocaleString('en')} new`, watch.has_gap && 'gap', watch.unfollowed && 'not followed'].filter(Boolean).join(', '));
   }
+  const openWatch = findWatch(getView().filter.watchName);
+  showText(getElement('follow-watch'), openWatch ? (openWatch.unfollowed ? 'Follow' : 'Unfollow') : '');
   // Watches with new matches come first, but none moves while the user may be aiming at it.
   if (list.matches(':hover, :has(:focus-visible)')) return;
-  const ordered = watches.toSorted((a, b) => !a.new_count - !b.new_count).map((watch) => buttonByName.get(watch.name));
+  const ordered = watches.toSorted((a, b) => !a.new_count - !b.new_count || !b.unfollowed - !a.unfollowed).map((watch) => buttonByName.get(watch.name));
   if (ordered.some((button, index) => button !== list.children[index])) list.append(...ordered);
 }
 
@@ -61,6 +63,14 @@ async function markWatchSeen() {
   if (!isListVisible || !view.hasReached(watch.seen_cursor) || (view.olderCursor && view.listedCount + view.arrivalCount < watch.new_count)) return;
   const cursor = view.isStale || view.arrivalCount ? view.status.end_cursor : view.followCursor;
   await fetchJSON('PATCH', `/v1/watches/${encodeURIComponent(watch.name)}`, { query: { seen_cursor: cursor } });
+}
+
+// Following decides only this person's counts and notifications.
+async function toggleFollowing() {
+  const { name, unfollowed } = findWatch(getView().filter.watchName);
+  await fetchJSON('PATCH', `/v1/watches/${encodeURIComponent(name)}`, { query: { follow: String(Boolean(unfollowed)) } })
+    .catch((error) => showNotice(`The change is not confirmed. ${describeInputError(error)}`));
+  await refreshWatches();
 }
 
 // Returns whether the node is still counting. After a failure the list stays as it is.
@@ -139,6 +149,7 @@ export async function startWatches() {
     saveQuery();
   };
   getElement('cancel-watch').onclick = () => dialog.close();
+  getElement('follow-watch').onclick = toggleFollowing;
   getElement('remove-watch').onclick = removeWatch;
   for (let isCounting = false; ; await sleep(isCounting ? 0 : POLL_INTERVAL_MS)) {
     if (!document.hidden && (document.hasFocus() || !isNotifying())) await markWatchSeen().catch(() => {}); // The matches stay new, and the next round repeats it.
