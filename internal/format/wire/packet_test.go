@@ -21,6 +21,8 @@ var (
 		{Heartbeat: &wire.Heartbeat{Reports: []wire.DutyReport{{Round: 1 << 40, Layer: 2, Digests: []wire.KeyDigest{1, 1, 65535}}, {Digests: make([]wire.KeyDigest, 4)}}}},
 		{TokenBatch: &wire.TokenBatch{Nonce: 3, Blocks: wire.TokenBlocks{7: {255: 1}}}}, {TokenBatch: &wire.TokenBatch{IsReply: true}},
 		{ProbeReply: &wire.ProbeReply{Epoch: 3, SyncedHeight: 1 << 40, Load: wire.NewLoadReport(1e6, 0.5, 0.25, true), Flood: (wire.ReportIssued | wire.ReportSaturated).WithTokenWait(1 << 42)}},
+		{Keepalive: &wire.Keepalive{}}, {Probe: &wire.Probe{Nonce: 7, Forwarding: &wire.Forwarding{Prober: 1, Target: 1 << 19}}},
+		{ProbeReply: &wire.ProbeReply{Nonce: 7, Forwarding: &wire.Forwarding{Prober: 1, Target: 2, Tag: wire.ForwardingTag{15: 3}}}},
 		{Release: &wire.Release{Round: 1 << 40, Message: []byte("message")}},
 		{PathOrder: &wire.PathOrder{Round: 1 << 40, Seed: [16]byte{9}, Path: []roster.Index{4, 1 << 19}}},
 	}
