@@ -140,6 +140,7 @@ func TestInboxQueuesListsCancelsAndReleasesTips(t *testing.T) {
 	if texts := f.readTexts("#outbox li"); len(texts) > 0 {
 		t.Errorf("the panel repeats the form's tips %q", texts)
 	}
+	checkCommand(ctx, t, desk, 75, "repeat the command with --queue", "send", "refused")
 	checkCommand(ctx, t, desk, 3, "offline: this desk cannot send", "send", "--queue", "--timeout", "0s", "released\x1b by command")
 
 	runAction(f.browser, chromedp.EmulateViewport(360, 640))

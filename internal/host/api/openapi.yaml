@@ -640,7 +640,7 @@ components:
       required: [broadcasts]
       properties:
         omitted_count: {type: integer, minimum: 1, description: The number of tips after the first 256.}
-        is_since_start: {type: boolean, description: "Present for the api_token while a named token may send. The list then lacks the tips from before the node's start."}
+        is_since_start: {type: boolean, description: "Present for the api_token if the list lacks a pending tip from before the node's start, because it may be a named token's."}
         broadcasts:
           type: array
           items:

@@ -19,12 +19,13 @@ const maxOutboxEntryCount = 256
 func (handler *handler) serveOutbox(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 	ctx, key := request.Context(), getCaller(request.Context()).namespace
 	list := client.Outbox{Broadcasts: []client.OutboxEntry{}}
+	isShared := false
 	if key == nil {
 		records, err := handler.auth.tokens.listRecords()
 		if err != nil {
 			return err
 		}
-		list.IsSinceStart = slices.ContainsFunc(records, func(record *tokenRecord) bool { return slices.Contains(record.Scopes, client.ScopeSend) })
+		isShared = slices.ContainsFunc(records, func(record *tokenRecord) bool { return slices.Contains(record.Scopes, client.ScopeSend) })
 	}
 	all, err := handler.backend.ListProgress(ctx)
 	if err != nil {
@@ -32,7 +33,9 @@ func (handler *handler) serveOutbox(writer http.ResponseWriter, request *http.Re
 	}
 	for _, progress := range all {
 		switch ownership := handler.backend.findOwnership(progress.Receipt.Owner, key); {
-		case ownership == ownedByOther, ownership == ownerUnknown && list.IsSinceStart:
+		case ownership == ownedByOther:
+		case ownership == ownerUnknown && isShared: // The status counts it for the api_token anyway.
+			list.IsSinceStart = list.IsSinceStart || progress.Receipt.State == outbox.StatePending
 		case len(list.Broadcasts) == maxOutboxEntryCount:
 			list.OmittedCount++
 		default:

@@ -126,7 +126,7 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	if file.recordOutcome(submission, receipt, err); isEnded && client.GetErrorCode(err) == client.CodeOutcomeUnknown {
 		return &client.Error{Code: client.CodeTipRetracted, Message: file.path + " records that the tip is retracted or cancelled"}
 	} else if err != nil {
-		return addAdvice(err)
+		return addAdvice(command.addQueueAdvice(ctx, nodeClient, err))
 	}
 	if receipt.IsTipUnknown && !file.isCancelled {
 		printRisk(fmt.Sprintf("this desk has no tip with the secret in %s; if that is mistyped, the %s has no effect", file.path, submission.Kind))
@@ -176,6 +176,22 @@ func addAdvice(err error) error {
 		return fmt.Errorf("%w\nNothing was sent. If the tip is public, repeat the command with --tip-published", err)
 	}
 	return err
+}
+
+// addQueueAdvice names --queue after the busy answer of a desk that is cut off.
+func (command *BroadcastFlags) addQueueAdvice(ctx context.Context, nodeClient *client.Client, err error) error {
+	if command.Queue || client.GetErrorCode(err) != client.CodeBusy || errors.Is(err, client.ErrOutcomeUnknown) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status, _ := nodeClient.GetStatus(ctx) // After an error it has no warnings.
+	if !slices.ContainsFunc(status.Warnings, func(warning client.Warning) bool {
+		return warning.Code == "no_majority" || warning.Code == "clock_unsynchronized"
+	}) {
+		return err
+	}
+	return fmt.Errorf("%w\nNothing was sent. To send it once this desk is connected again, repeat the command with --queue", err)
 }
 
 // printWait explains the wait of the pending tip with id, so that the user does not send the tip again.
