@@ -24,7 +24,7 @@ func getNATKind(index int) networktest.NATKind {
 func TestHalfOfTheRelaysAreBehindNAT(t *testing.T) {
 	const publicCount, outboundCount = 8, 8
 	networktest.RunScenarios(t, []Scenario{
-		{Name: "UnderLoad", Spec: Spec{Relays: publicCount, OutboundRelays: outboundCount, EditParameters: useLargeTrees}, Run: func(network *Network, nodes Group) {
+		{Name: "UnderLoad", Spec: Spec{Relays: publicCount, OutboundRelays: outboundCount, EditParameters: useLargeTrees}, Run: func(_ *Network, nodes Group) {
 			outbound := nodes[publicCount:]
 			setNATs := func(group Group, addressNumber int) {
 				for index, node := range group {
