@@ -52,3 +52,13 @@ In the manual, the forced retries and the column *Strongest* were measured after
   The new ones attack in every round, which an honest monitor may notice.
 
 `flood-deep` still floods only from the first layer, so a flood from the inner layers is untested.
+
+## Later additions
+
+| Estimator | Its control | Evidence |
+|---|---|---|
+| `twin_mark`: colluding parents omit one honest twin, so a release by the other shows that they had all copies | 200 peers, two root cells, no decoys | 0.019, where 0.019 was calculated. It raised the joint likelihood from 0.195 to 0.215 |
+| `slot_extension`: a corrupt monitor alternates the extension, so the round of a retry shows which bitmap its sender had | 128 peers, a stolen key, 20 ms | 0.031 |
+
+Before gossip had entry relays, colluders often missed the second twin's release, and the marks gave -0.03. The first odds of 20 for a retry's round gave the same mean as 4, with twice the error.
+When pools began to last for minutes, the behavior `split` marked the same pool twice, and senders ignored its bitmaps. It now alternates between two parts of a pool.

@@ -62,6 +62,19 @@ A slot covers the longest path after the last cell of a batch, so a relay that k
 In the simulator, with the true delays, 2,500 peers and 200 tips/s, late cells fell from 1.0 to 0.3%, which is worth 11 ms per slot. A real node measures a delay only to within its poll interval
 of 25 ms, and would need 170 more probes per epoch. It was not built.
 
+## Shorter slots
+
+Each figure is one simulated run with 2,500 peers and 200 tips/s, where senders skip 0.6% of the tips.
+
+| Slots, rounds | Gossip | Late cells per stem | Retried | Median |
+|---|---|---|---|---|
+| 140 and 1,060 ms | Offers | 12% | 1.4% | 3.61 s |
+| The same | Stripes | 12%, of which 8% in layers 7 and 8 | 1.2% | 3.33 s |
+| 130 and 1,105 ms | Stripes that yield to cells | 13% | 1.2% | 3.26 s |
+
+Each 10 ms of a slot changes the late share by a factor of about 2.5. Slots of 130 ms would thus spend all that yielding has gained, for 0.07 s and 4% fewer cells. The p99 becomes a retry at 1%, so they stay at 140 ms.
+A round must also be near an odd multiple of half a slot, or a relay's batches collide. So the next longer round is 1,190 ms, and **cells stay near 2.8 Mbit/s instead of 2.7**, by calculation from the earlier measurement.
+
 ## Small networks
 
 The same tree keeps P4 from 250 desks on, with conversations of 6 tips, bursts of 2 and skips of 3.2%. A sender now draws itself like any other relay, because never doing so revealed 0.04 bits per tip there. Among 150, bursts of one attempt would still keep it, but the busiest desk of the peak alone

@@ -25,6 +25,8 @@ That needs about 3,000 retried tips, or 400,000 in all. The p99 of that run was 
 
 **So senders now skip 49 K,** for 2% at any F. Seed 560002 then had 600 retried tips among 45,172, of which 2.7% were named (1.6 to 4.3). The skips exceed 1% among 1,000 desks, so the p99 of that run was a retry, at 7.4 s.
 
+With [12 or 14 root cells](../tree-search.md), the skips are 1.1% among 1,000 desks and 0.5% among 3,000.
+
 **What this does not do.** It lowers no sender's risk of being guessed, which stays K. It removes the colluders' certainty: a late tip
 used to name its sender for sure, and now does so once in 50 times. Colluders that know the busy desks can raise K by aiming at them, which the share does not cover.
 
