@@ -115,6 +115,8 @@ type Submission struct {
 	Kind Kind
 	// Secret makes a tip accept replies and amendments, and a question accept answers. The other kinds need that of their tip.
 	Secret Secret
+	// Passphrase replaces Secret in a tip or a question. ListKeyring then finds its secret.
+	Passphrase Passphrase
 	// To is the ID of a question's tip, or of an answer's question.
 	To string
 	// IsSigned shows the recipient of a question this desk's name, as the operator has certified it.
@@ -174,6 +176,9 @@ func (client *Client) Submit(ctx context.Context, submission Submission, timeout
 	}
 	if submission.Secret != "" {
 		request.Header.Set(SecretHeader, string(submission.Secret))
+	}
+	if submission.Passphrase != "" {
+		submission.Passphrase.setHeader(request)
 	}
 	if submission.IdempotencyStamp != "" {
 		request.Header.Set("Idempotency-Stamp", submission.IdempotencyStamp)

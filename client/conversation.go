@@ -112,6 +112,10 @@ type ReplyList struct {
 	MissingUntil time.Time `json:"missing_until,omitzero"`
 	// IsTipUnknown: the node has no tip with the secret, so that is mistyped, that of a question, or that of a tip that the node lacks.
 	IsTipUnknown bool `json:"is_tip_unknown,omitzero"`
+	// AuthorKey is that of the secret's tip. TipID and TipPayload are empty if the node lacks its text.
+	AuthorKey  string `json:"author_key,omitzero"`
+	TipID      string `json:"tip_id,omitzero"`
+	TipPayload []byte `json:"tip_payload,omitzero"`
 }
 
 // ListReplies returns all stored questions and answers for secret that follow the cursor after. The node tells no
@@ -129,6 +133,7 @@ func (client *Client) ListReplies(ctx context.Context, secret Secret, after stri
 			return list, err
 		}
 		list.Replies, list.NextCursor, list.HasMore = append(list.Replies, page.Replies...), page.NextCursor, page.HasMore
+		list.AuthorKey, list.TipID, list.TipPayload = page.AuthorKey, page.TipID, page.TipPayload
 		if list.IsTipUnknown = page.IsTipUnknown; page.MissingUntil.After(list.MissingUntil) {
 			list.MissingUntil = page.MissingUntil
 		}

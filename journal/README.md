@@ -124,6 +124,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Queries, watches and pins](queries-watches-and-pins.md)
 - [The releases before checkpoints](earlier-releases.md)
 - [Replies, corrections and retractions](replies-and-amendments.md)
+- [A keyring that no disk shows](keyring.md)
 - [Restoring the operator's backup](restoring-a-backup.md)
 - [The rosters' log of revocations](revocation-log.md)
 - [Roster updates](roster-updates.md)

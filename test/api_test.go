@@ -104,6 +104,7 @@ type describedAPI struct {
 	t           *testing.T
 	url, token  string
 	secret      client.Secret
+	passphrase  client.Passphrase
 	description *openapi3.T
 	router      routers.Router
 	isCalled    map[string]bool // by operation ID
@@ -114,6 +115,9 @@ func (api *describedAPI) sendRequest(ctx context.Context, requestLine, body stri
 	request, err := http.NewRequestWithContext(ctx, method, api.url+target, strings.NewReader(body))
 	checkNoError(api.t, err)
 	request.Header.Set("Authorization", "Bearer "+api.token)
+	if api.passphrase != "" {
+		request.Header.Set(client.PassphraseHeader, string(api.passphrase))
+	}
 	if api.secret != "" {
 		request.Header.Set(client.SecretHeader, string(api.secret))
 	}
@@ -186,7 +190,12 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 	} {
 		api.checkResponse(ctx, requestLine, "", 200)
 	}
-	api.secret = client.NewSecret()
+	var keyring client.NewKeyring
+	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/passphrases", "", 200), &keyring))
+	api.passphrase = keyring.Passphrase
+	api.checkResponse(ctx, "POST /v1/broadcasts", "with a keyring", 201)
+	api.checkResponse(ctx, "GET /v1/keyring", "", 200)
+	api.passphrase, api.secret = "", client.NewSecret()
 	api.checkResponse(ctx, "DELETE /v1/broadcasts", "", 404)
 	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/broadcasts", "third", 201), &receipt))
 	api.checkResponse(ctx, "DELETE /v1/broadcasts/"+receipt.ID, "", 409)

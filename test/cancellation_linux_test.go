@@ -270,18 +270,18 @@ func TestInboxAsksBeforeItAmendsACancelledTip(t *testing.T) {
 
 func TestInboxCancelsACorrectionAndThenItsTip(t *testing.T) {
 	f := startSendingTest(t)
+	f.openNewKeyring()
 	f.toggleCheckbox("#accepts-replies")
 	fillQueue(f.testCtx, t, f.desk)
 	f.sendText(conversationTip)
 	f.waitForText("#outcomes", "Pending")
-	secret := f.takeSecret()
-	f.activateControl("#use-secret")
-	f.fillField("#secret", secret)
+	f.openOwnTip()
 	f.fillField("#author-text", conversationCorrection)
 	f.activateControl("#correct")
 	f.activateControl("#author-outcome .cancel-tip")
 	f.waitForText("#author-outcome", "It was cancelled")
 	f.activateControl("#author-dialog .close-dialog")
+	f.activateControl("#close-keyring")
 	f.activateControl("#outcomes .cancel-tip")
 	f.waitForText("#outcomes", "Cancelled. The tip has not left this desk")
 }

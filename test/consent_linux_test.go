@@ -94,6 +94,7 @@ func TestInboxAsksForConsentToEachMessage(t *testing.T) {
 	f := sendingFixture{browser: startBrowser(ctx, t), testCtx: ctx, desk: startUndeclaredCluster(ctx, t).Nodes[1]}
 	waitForDialog := func() { f.waitForText("#consent-dialog[open]", "too few members to hide") }
 	f.openInbox(f.desk)
+	f.openNewKeyring()
 	f.toggleCheckbox("#accepts-replies")
 	f.pasteDraft(conversationTip)
 	for _, refusingKey := range []string{kb.Enter, kb.Escape} {
@@ -113,9 +114,7 @@ func TestInboxAsksForConsentToEachMessage(t *testing.T) {
 	f.activateControl("#give-consent")
 	f.waitForText("#outcomes", "Accepted.")
 
-	secret := f.takeSecret()
-	f.activateControl("#use-secret")
-	f.fillField("#secret", secret)
+	f.openOwnTip()
 	f.fillField("#author-text", conversationCorrection)
 	for _, step := range [][2]string{{"#refuse-consent", "Not sent. Your desk could be identified"}, {"#give-consent", "Accepted."}} {
 		f.activateControl("#correct")

@@ -189,7 +189,7 @@ func TestTipIsQuestionedAnsweredCorrectedAndRetractedByCommands(t *testing.T) {
 
 func TestChannelAndSecretShareOneBudgetAcrossDesks(t *testing.T) {
 	ctx := startParallelTest(t)
-	cluster := createCluster(t, 5, func(parameters *roster.Parameters) { parameters.MaxChannelLength = 3 })
+	cluster := createCluster(t, 5, func(parameters *roster.Parameters) { parameters.MaxChannelLength = 4 })
 	checkNoError(t, cluster.StartAll(ctx))
 	sender, other, tipSecret := cluster.Nodes[3], cluster.Nodes[4], client.NewSecret()
 	broadcastSubmission := func(node devnet.Node, submission client.Submission, expected client.ErrorCode) client.Receipt {
@@ -214,12 +214,16 @@ func TestChannelAndSecretShareOneBudgetAcrossDesks(t *testing.T) {
 	if first, repeat := broadcastSubmission(other, answer, ""), broadcastSubmission(other, answer, ""); first.ID != repeat.ID || first.LinkedCount != 3 || repeat.LinkedCount != 3 {
 		t.Errorf("the answer has the receipts %+v and %+v; expected one broadcast, the third", first, repeat)
 	}
+	answer.IdempotencyKey = "second answer"
+	broadcastSubmission(other, answer, client.CodeBudgetExhausted)
+	broadcastSubmission(other, client.Submission{Kind: client.KindCorrection, Secret: tipSecret}, "")
+	waitForTipStatus(ctx, t, sender, tip.ID, client.StatusCorrected)
 	cluster.KillNode(sender.Index)
 	restartNode(ctx, t, cluster, sender.Index)
 	waitUntil(ctx, t, "the channel is exhausted", func() bool {
 		_, err := sender.Client.Submit(ctx, newTip("story", "text"), 0)
 		if err == nil {
-			t.Fatal("the channel took a fourth linked broadcast")
+			t.Fatal("the channel took a fifth linked broadcast")
 		}
 		return client.GetErrorCode(err) == client.CodeChannelExhausted
 	})

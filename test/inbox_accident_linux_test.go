@@ -46,15 +46,17 @@ func TestInboxIgnoresTheSecondClickOnIrreversibleControls(t *testing.T) {
 	ctx := startParallelTest(t)
 	tab, desk := startBrowser(ctx, t), startCluster(ctx, t, 4).Nodes[3]
 	tab.openInbox(desk)
+	tab.openNewKeyring()
 	tab.toggleCheckbox("#accepts-replies")
 	tab.pasteDraft(conversationTip)
 	fillQueue(ctx, t, desk)
 	tab.activateControl("#send")
 	tab.checkSecondClickIsIgnored(".cancel-tip")
-	tab.checkSecondClickIsIgnored(".secret button:last-child")
 	tab.activateControl(".cancel-tip")
 	tab.waitForText("#outcomes", "Cancelled.")
-	tab.checkCount(".secret", 0)
+	tab.activateControl("#show-keyring")
+	tab.waitForText("#keyring-note", "stores no tip")
+	tab.activateControl("#close-keyring")
 	tab.findReplies(string(client.NewSecret()))
 	tab.activateControl("#retract")
 	tab.checkSecondClickIsIgnored("#confirm-retraction")
@@ -162,6 +164,7 @@ func TestInboxReportsTheOutcomeOfAClosedDialog(t *testing.T) {
 
 func TestInboxKeepsTheCancelButtonAndFollowsTheLimit(t *testing.T) {
 	f := startSendingTest(t)
+	f.openNewKeyring()
 	f.pasteDraft("a tip")
 	f.toggleCheckbox("#accepts-replies")
 	f.waitForText("#byte-count", "of 3,840 bytes")
@@ -195,19 +198,10 @@ func TestInboxOpensEachQuestionUnsigned(t *testing.T) {
 
 func TestInboxPublishesNothingWithTheSecretOfAQuestion(t *testing.T) {
 	f := startSendingTest(t)
-	_, err := f.desk.Client.Broadcast(f.testCtx, client.Submission{Secret: client.NewSecret(), Payload: []byte(conversationTip)})
-	checkNoError(t, err)
-	f.activateControl(".tip .reply")
-	f.fillField("#question", conversationQuestion)
-	f.activateControl("#send-question")
-	f.waitForText("#question-dialog [role=status]", "Accepted")
-	saved := strings.Join(f.readTexts(".secret code"), " ")
-	f.activateControl("#question-dialog .close-dialog")
 	f.activateControl("#use-secret")
-	f.fillField("#secret", saved)
-	f.activateControl("#retract")
-	f.activateControl("#confirm-retraction")
-	f.waitForText("#author-outcome", "Not sent. This is the secret of a question")
+	f.checkCount("#author-text, #correct, #retract", 3)
+	f.fillField("#secret", appendChecksum(client.NewSecret())+" secret_kind question")
+	f.checkCount("#author-text, #correct, #retract, #confirm-retraction", 0)
 }
 
 func TestInboxStartsWithoutSiteData(t *testing.T) {

@@ -20,17 +20,11 @@ func (tab *browser) toggleCheckbox(selector string) {
 	tab.pressKeys(" ")
 }
 
-// takeSecret reads and dismisses the secret that the page shows.
-func (tab *browser) takeSecret() string {
-	tab.waitForText(".secret", "Save this secret")
-	text := tab.readTexts(".secret code")[0]
-	tab.checkOnScreen(".secret")
-	tab.activateControl(".secret button:last-child")
-	return text
-}
-
 func (tab *browser) findReplies(secretText string) {
-	tab.activateControl(map[string]string{"feed": "#show-replies", "sidebar": "#use-secret"}[evaluateScript[string](tab, `document.body.dataset.pane`)])
+	if len(tab.readTexts("#switch-pane")) > 0 && evaluateScript[string](tab, `document.body.dataset.pane`) == "feed" {
+		tab.activateControl("#switch-pane")
+	}
+	tab.activateControl("#use-secret")
 	tab.fillField("#secret", secretText)
 	tab.pressKeys("\r")
 }
@@ -58,9 +52,9 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	senderTab.pasteDraft(conversationTip)
 	senderTab.waitForText("#byte-count", "of 3,840 bytes")
 	senderTab.activateControl("#send")
+	senderPassphrase := senderTab.createKeyring()
 	senderTab.waitForText("#outcomes", "Accepted")
 	senderTab.checkOnScreen("#outcomes li")
-	tipSecret := senderTab.takeSecret()
 	checkPost(conversationTip, "", "")
 
 	crashNode(editor)
@@ -72,13 +66,19 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	editorTab.fillField("#question", conversationQuestion)
 	editorTab.toggleCheckbox("#is-signed")
 	editorTab.activateControl("#send-question")
+	editorPassphrase := editorTab.createKeyring()
 	editorTab.waitForText("#question-dialog [role=status]", "Accepted")
 	editorTab.activateControl("#question-dialog .close-dialog")
-	questionSecret := editorTab.takeSecret()
-	editorTab.activateControl("#switch-pane")
 
 	crashNode(sender)
-	senderTab.findReplies(tipSecret)
+	senderTab.activateControl("#show-replies")
+	senderTab.activateControl("#lock-keyring")
+	senderTab.activateControl("#show-replies")
+	senderTab.enterPassphrase(senderPassphrase)
+	senderTab.activateControl(".open-tip")
+	senderTab.waitForText("#author-tip", conversationTip)
+	senderTab.activateControl("#secret-export summary")
+	tipSecret := strings.Fields(senderTab.readTexts("#secret-export code")[0])[0]
 	senderTab.waitForText("#replies blockquote", conversationQuestion)
 	senderTab.waitForText("#replies strong", "devnet node 6")
 	senderTab.fillField("#replies textarea", conversationAnswer)
@@ -87,13 +87,13 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	senderTab.checkOnScreen("#author-outcome")
 
 	crashNode(editor)
-	editorTab.findReplies(questionSecret)
-	editorTab.waitForText("#replies blockquote", conversationAnswer)
-	editorTab.waitForText("#replies .quotation", conversationTip)
-	if len(editorTab.readTexts("#retract")) > 0 {
-		t.Error("the dialog offers a retraction for the secret of a question")
-	}
-	editorTab.activateControl("#author-dialog .close-dialog")
+	editorTab.waitForText("#reply-count", "1 new")
+	editorTab.activateControl("#show-replies")
+	editorTab.waitForText("#keyring-entries blockquote", conversationAnswer)
+	editorTab.waitForText("#keyring-entries .quotation", conversationTip)
+	editorTab.checkOnScreen("#keyring-entries li")
+	editorTab.checkCount(".open-tip", 0)
+	editorTab.activateControl("#close-keyring")
 
 	senderTab.fillField("#author-text", conversationCorrection)
 	senderTab.activateControl("#correct")
@@ -107,6 +107,7 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	crashNode(sender)
 	senderTab.fillField("#author-text", conversationRetraction)
 	senderTab.activateControl("#retract")
+	senderTab.waitForText("#retraction-tip", conversationTip)
 	senderTab.activateControl("#confirm-retraction")
 	editorTab.waitForText(".tip[data-status=retracted] .amendment", "Retracted by its sender")
 	checkPost(conversationRetraction, client.KindRetraction, tipID)
@@ -125,11 +126,11 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	editorTab.waitForText("#author-outcome", "stores no reply")
 	senderTab.checkRecordedEvents(sender.Config.APIURL())
 	senderTab.quit()
-	if path := findInProfile(t, senderTab, tipSecret) + findInProfile(t, senderTab, conversationAnswer); path != "" {
+	if path := findInProfile(t, senderTab, tipSecret) + findInProfile(t, senderTab, senderPassphrase) + findInProfile(t, senderTab, conversationAnswer); path != "" {
 		t.Errorf("the browser has stored the secret or the answer in %s", path)
 	}
 	cluster.StopAll()
-	checkFilesLackConversation(t, cluster, []string{tipSecret, questionSecret}, conversationQuestion, conversationAnswer)
+	checkFilesLackConversation(t, cluster, []string{tipSecret}, senderPassphrase, editorPassphrase, conversationQuestion, conversationAnswer)
 	id, _ := hex.DecodeString(tipID)
 	sent := []secret{{"tip ID", id, true}}
 	for _, text := range []string{conversationTip, conversationCorrection, conversationRetraction} {

@@ -75,14 +75,16 @@ func TestInboxKeepsTheCountOfMatchesThatItHasNotListed(t *testing.T) {
 	f.waitForTexts("#watches .count", "no count", func(texts []string) bool { return len(texts) == 0 })
 }
 
-func TestInboxShowsTheCountAndChecksumOfANewSecret(t *testing.T) {
+func TestInboxExportsASecretWithItsCountAndChecksum(t *testing.T) {
 	f := startSendingTest(t)
+	f.openNewKeyring()
 	f.toggleCheckbox("#accepts-replies")
 	f.sendText("tip")
-	f.waitForText("#outcomes", "Accepted")
-	parts := f.readTexts(".secret code")
-	if expected := appendChecksum(client.Secret(parts[0])) + " linked_count 1"; strings.Join(parts, " ") != expected {
-		t.Errorf("the page asks its user to save %q; expected %q", parts, expected)
+	f.openOwnTip()
+	f.activateControl("#secret-export summary")
+	text := f.readTexts("#secret-export code")[0]
+	if expected := appendChecksum(client.Secret(strings.Fields(text)[0])) + " linked_count 1 "; !strings.HasPrefix(text, expected) {
+		t.Errorf("the page exports %q; expected %q first", text, expected)
 	}
 }
 

@@ -6,7 +6,9 @@
 
 **Partial fix.** It shows both as text to save with the secret, and sends the highest that it has had. The open page keeps a digest of each secret for that.
 
-**What remains.** A user who does not save that line uses another page, at a desk that lacks the earlier amendments: they are pending elsewhere, or fell into a gap, or have left its archive.
+A [keyring](../keyring.md) needs no such line: the node counts from its own log, its archive and its backfill. The page also reports a correction that another has superseded.
+
+**What remains.** A user who has a keyring, or does not save that line, uses another page, at a desk that lacks the earlier amendments: they are pending elsewhere, or fell into a gap, or have left its archive.
 
 **Why no page can close it.** That page and that desk have the same input as before the tip's first amendment, which they must send. Each other source of the counts fails:
 

@@ -63,10 +63,17 @@ func parseConversationRequest(header http.Header, query url.Values) (parsed conv
 	if parsed.Kind, err = parseKind(query); err != nil {
 		return parsed, err
 	}
-	if len(header.Values(client.SecretHeader)) > 0 || parsed.Kind != client.KindTip && parsed.Kind != client.KindQuestion {
-		if parsed.Secret, err = parseSecret(header); err != nil {
-			return parsed, err
-		}
+	needsSecret := len(header.Values(client.SecretHeader)) > 0 || parsed.Kind != client.KindTip && parsed.Kind != client.KindQuestion
+	switch hasPassphrase := len(header.Values(client.PassphraseHeader)) > 0; {
+	case hasPassphrase && needsSecret:
+		err = newError(client.CodeInvalidRequest, "the header %s applies only to a tip or a question without a %s header", client.PassphraseHeader, client.SecretHeader)
+	case hasPassphrase:
+		parsed.Keyring, err = parseKeyring(header)
+	case needsSecret:
+		parsed.Secret, err = parseSecret(header)
+	}
+	if err != nil {
+		return parsed, err
 	}
 	if parsed.Kind.IsReply() {
 		if parsed.To, err = message.ParseID(query.Get("to")); err != nil {
@@ -93,7 +100,7 @@ func (handler *handler) prepareConversation(request *http.Request, query url.Val
 	if err != nil {
 		return nil, err
 	}
-	if parsed.Text = submission.Payload; parsed.Kind != client.KindTip || parsed.Secret != nil {
+	if parsed.Text = submission.Payload; parsed.Kind != client.KindTip || parsed.Secret != nil || parsed.Keyring != nil {
 		draft, err = handler.backend.GetConversationLog().NewDraft(request.Context(), parsed, submission)
 	}
 	return draft, err

@@ -77,6 +77,8 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodPatch, receiptPathPrefix + "{id}", accessSend, []string{"release", "accept_exposure"}, handler.serveRelease},
 		{http.MethodDelete, receiptPathPrefix + "{id}", accessSend, nil, handler.serveCancellation},
 		{http.MethodGet, "/v1/replies", accessRead, []string{"after"}, handler.serveReplies},
+		{http.MethodGet, "/v1/keyring", accessRead, []string{"after"}, handler.serveKeyring},
+		{http.MethodPost, "/v1/passphrases", accessSend, nil, servePassphrase},
 		{http.MethodGet, authorPathPrefix + "{key}", accessRead, nil, handler.serveTipStatus},
 		{http.MethodGet, "/v1/channels", accessSend, nil, handler.serveChannelList},
 		{http.MethodDelete, channelPathPrefix + "{name}", accessSend, nil, handler.serveChannelClosure},
@@ -195,7 +197,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 
 type responseBody interface {
 	client.Outbox | client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
-		client.ExclusionList |
+		client.ExclusionList | client.KeyringPage | client.NewKeyring |
 		client.NamedToken | client.TokenList | client.ReplyList | client.Annotation | *client.Error | struct{}
 }
 

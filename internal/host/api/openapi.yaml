@@ -32,6 +32,7 @@ paths:
         - {name: linked_count, in: query, schema: {type: integer, minimum: 0}, description: "That of the latest receipt for the secret. It keeps the leak budget beyond the node's retention."}
         - {name: tip_published, in: query, schema: {type: boolean}, description: "The tip of this amendment has left its desk. Without it, a node that lacks the tip refuses a correction with tip_unknown, and sends a retraction without its reason."}
         - {name: Treecast-Secret, in: header, schema: {$ref: "#/components/schemas/Secret"}, description: "Makes a tip accept replies and amendments, and a question accept answers."}
+        - {name: Treecast-Passphrase, in: header, schema: {$ref: "#/components/schemas/Passphrase"}, description: "Replaces Treecast-Secret in a tip or a question, whose secret the keyring then finds."}
         - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}, description: "Makes a repeat the same broadcast, until 2 minutes after acceptance."}
         - {name: Idempotency-Stamp, in: header, schema: {type: string}, description: "The idempotency_stamp of a status from before the first request. With it, no repeat is a second broadcast, however late."}
       requestBody:
@@ -104,7 +105,7 @@ paths:
   /v1/replies:
     get:
       operationId: listReplies
-      summary: Decrypt the questions and answers for a secret, from this node's log
+      summary: Decrypt the questions and answers for a secret, from all that this node stores
       parameters:
         - $ref: "#/components/parameters/After"
         - {name: Treecast-Secret, in: header, required: true, schema: {$ref: "#/components/schemas/Secret"}}
@@ -123,6 +124,41 @@ paths:
                   has_more: {type: boolean, description: Present if the node has further ciphertexts to try.}
                   missing_until: {type: string, format: date-time, description: Present if the log may lack replies from before this time.}
                   is_tip_unknown: {type: boolean, description: "Present if the node has no tip with this secret, which may be mistyped or that of a question."}
+                  author_key: {$ref: "#/components/schemas/Digest"}
+                  tip_id: {$ref: "#/components/schemas/Digest"}
+                  tip_payload: {type: string, format: byte, description: "The text of the secret's tip. It and tip_id are absent if the node lacks that."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/keyring:
+    get:
+      operationId: listKeyring
+      summary: Find the tips and questions that were sent with a passphrase
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - {name: Treecast-Passphrase, in: header, required: true, schema: {$ref: "#/components/schemas/Passphrase"}}
+      responses:
+        "200":
+          description: The entries after the cursor, and all pending tips. An entry replaces an earlier one with its secret, unless it is pending or has no id.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [entries, next_cursor]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/KeyringEntry"}}
+                  next_cursor: {type: string, description: The value of after for the next request.}
+                  has_more: {type: boolean, description: Present if the node has further messages to test.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/passphrases:
+    post:
+      operationId: createKeyring
+      summary: Generate the passphrase of a new keyring. The node stores nothing.
+      responses:
+        "200":
+          description: The only copy of the passphrase.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [passphrase], properties: {passphrase: {$ref: "#/components/schemas/Passphrase"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/authors/{key}:
     get:
@@ -687,6 +723,23 @@ components:
         sequence: {type: integer, minimum: 1}
         remaining: {$ref: "#/components/schemas/Remaining"}
     Secret: {type: string, pattern: "^treecast-secret-[0-9a-fA-F]{64}$", description: "The client draws its digits at random, for each tip. No node stores it."}
+    Passphrase: {type: string, description: "The 8 words that POST /v1/passphrases has generated, in any letter case and with any separators. No node stores it."}
+    KeyringEntry:
+      type: object
+      additionalProperties: false
+      required: [secret, kind]
+      properties:
+        secret: {$ref: "#/components/schemas/Secret"}
+        kind: {type: string, enum: [tip, question]}
+        id: {$ref: "#/components/schemas/Digest"}
+        received_at: {type: string, format: date-time}
+        payload: {type: string, format: byte, description: "The text of a tip. It and id are absent if the node has only the tip's keys."}
+        pending: {type: boolean, description: "This node has sent the tip, and has not received it. Pass tip_published with the amendments of any other."}
+        replies_cursor: {type: string, description: "A value of after for GET /v1/replies, which no reply to this entry precedes."}
+        author_key: {$ref: "#/components/schemas/Digest"}
+        status: {$ref: "#/components/schemas/Entry/properties/status"}
+        linked_count: {type: integer, description: Pass it with an answer or an amendment.}
+        last_revision: {type: integer, description: Pass it with an answer or an amendment.}
     Reply:
       type: object
       additionalProperties: false

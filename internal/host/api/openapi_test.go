@@ -40,7 +40,7 @@ func TestDescriptionCoversRoutesFieldsAndCodes(t *testing.T) {
 		}
 	}
 	schemas := description.Components.Schemas
-	for _, body := range []reflect.Type{reflect.TypeFor[client.Status](), reflect.TypeFor[client.Entry](), reflect.TypeFor[client.Receipt](), reflect.TypeFor[client.Channel](), reflect.TypeFor[client.Reply]()} {
+	for _, body := range []reflect.Type{reflect.TypeFor[client.Status](), reflect.TypeFor[client.Entry](), reflect.TypeFor[client.Receipt](), reflect.TypeFor[client.Channel](), reflect.TypeFor[client.Reply](), reflect.TypeFor[client.KeyringEntry]()} {
 		for _, field := range reflect.VisibleFields(body) {
 			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); field.IsExported() && !field.Anonymous && schemas[body.Name()].Value.Properties[name] == nil {
 				t.Errorf("openapi.yaml lacks the property %s of %s", name, body.Name())

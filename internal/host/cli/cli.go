@@ -46,8 +46,9 @@ type commandLine struct {
 	Relay    relayCommand    `cmd:"" help:"Make a desk that does not relay an outbound relay, which needs no open port and no new invitation."`
 	Inbox    inboxCommand    `cmd:"" help:"Open the node's web inbox in a browser."`
 	Send     sendCommand     `cmd:"" help:"Broadcast TEXT or standard input. Exit code 0: accepted; 75: busy; 3: pending or unknown; other: refused."`
+	Keyring  keyringCommand  `cmd:"" help:"Create a keyring, whose passphrase finds your tips and questions, and list them."`
 	Reply    replyCommand    `cmd:"" help:"Send an encrypted question to the sender of a tip."`
-	Replies  repliesCommand  `cmd:"" help:"Print the questions or answers for a secret."`
+	Replies  repliesCommand  `cmd:"" help:"Print the questions or answers for a keyring or a secret."`
 	Answer   answerCommand   `cmd:"" help:"Answer a question about your tip privately."`
 	Correct  correctCommand  `cmd:"" help:"Broadcast a correction of your tip."`
 	Retract  retractCommand  `cmd:"" help:"Retract your tip."`

@@ -4,18 +4,38 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/host/conversation"
 	"treecast/internal/host/wait"
 )
 
 // TipSecretFlag is part of each command of a tip's author.
 type TipSecretFlag struct {
-	SecretFile string `required:"" placeholder:"FILE" help:"The file that \"send --secret-file\" has written."`
+	KeyringFlags
+	SecretFile string `placeholder:"FILE" help:"The file that \"send --secret-file\" has written."`
+}
+
+// checkFlags takes the value of TipFlag, if the command has one.
+func (flag *TipSecretFlag) checkFlags(broadcast *BroadcastFlags, tip string) error {
+	if tip != "" && flag.SecretFile != "" {
+		return errors.New("--secret-file excludes --tip, because the file has the secret of one tip")
+	}
+	return cmp.Or(flag.checkSource(flag.SecretFile != "", true), broadcast.Validate())
+}
+
+// TipFlag is part of each command that amends a tip.
+type TipFlag struct {
+	Tip string `placeholder:"ID" help:"With a keyring, the tip's ID or its first 8 digits."`
+}
+
+func (flag TipFlag) findTip(session keyringSession) (client.KeyringEntry, error) {
+	return session.findTip(flag.Tip)
 }
 
 // TipPublishedFlag is part of each command that amends a tip.
@@ -27,7 +47,22 @@ func (flag TipPublishedFlag) newAmendment(kind client.Kind, file secretFile) cli
 	return client.Submission{Kind: kind, IsTipPublished: flag.TipPublished || file.isPublished}
 }
 
-func (flag TipSecretFlag) readTipFile() (secretFile, error) {
+// readTipFile returns the secret's file, or one without a path for the keyring's tip that findTip selects. It prints that tip.
+func (flag *TipSecretFlag) readTipFile(config *ConfigFlag, findTip func(keyringSession) (client.KeyringEntry, error)) (secretFile, error) {
+	if flag.usesKeyring() {
+		session, err := flag.openKeyring(config)
+		if err != nil {
+			return secretFile{}, err
+		}
+		entry, err := findTip(session)
+		if err != nil {
+			return secretFile{}, err
+		}
+		fmt.Fprintln(os.Stderr, describeKeyringEntry(entry))
+		file, err := parseSecretFile([]byte(formatSecretFile(entry)))
+		file.passphrase = session.passphrase
+		return file, err
+	}
 	file, err := readSecretFile(flag.SecretFile)
 	if err == nil && file.isForQuestion {
 		err = fmt.Errorf(`%s has the secret of a question; expected the file that "send --secret-file" has written`, file.path)
@@ -38,6 +73,11 @@ func (flag TipSecretFlag) readTipFile() (secretFile, error) {
 func (command *BroadcastFlags) broadcastAsAuthor(file secretFile, text *string, submission client.Submission) (err error) {
 	if text != nil || submission.Kind != client.KindRetraction {
 		if submission.Payload, err = readPayload(text); err != nil {
+			return err
+		}
+	}
+	if keyring, err := conversation.ParsePassphrase(file.passphrase); err == nil {
+		if err := keyring.CheckText(submission.Payload); err != nil {
 			return err
 		}
 	}
@@ -52,10 +92,16 @@ func (command *BroadcastFlags) broadcastAsAuthor(file secretFile, text *string, 
 
 type replyCommand struct {
 	BroadcastFlags
-	SecretFile *string `placeholder:"FILE" help:"Accept a private answer, which \"replies\" reads with FILE. The file is created if it is missing."`
+	KeyringFlags
+	SecretFile *string `placeholder:"FILE" help:"Without a keyring, accept a private answer, which \"replies\" reads with FILE. The file is created if it is missing."`
 	Signed     bool    `help:"Show the sender this desk's name, as the operator has certified it."`
 	ID         string  `arg:"" help:"The ID of a tip that accepts replies."`
 	Text       *string `arg:"" optional:"" help:"The question, 1 to 3,072 bytes. Default: standard input."`
+}
+
+// Validate implements the hook of kong.
+func (command *replyCommand) Validate() error {
+	return cmp.Or(command.checkSource(command.SecretFile != nil, false), command.BroadcastFlags.Validate())
 }
 
 func (command *replyCommand) Run() error {
@@ -64,10 +110,14 @@ func (command *replyCommand) Run() error {
 	if err == nil && command.SecretFile != nil {
 		file, err = createSecretFile(*command.SecretFile, questionLabel+"\n", true)
 	}
+	submission := client.Submission{Kind: client.KindQuestion, To: command.ID, IsSigned: command.Signed, Payload: payload}
+	if err == nil {
+		submission.Passphrase, err = command.readOptionalPassphrase()
+	}
 	if err != nil {
 		return err
 	}
-	return command.broadcastSubmission(client.Submission{Kind: client.KindQuestion, To: command.ID, IsSigned: command.Signed, Payload: payload}, command.Text, file)
+	return command.broadcastSubmission(submission, command.Text, file)
 }
 
 type answerCommand struct {
@@ -77,8 +127,13 @@ type answerCommand struct {
 	Text *string `arg:"" optional:"" help:"The answer, 1 to 3,072 bytes. Default: standard input."`
 }
 
+// Validate implements the hook of kong.
+func (command *answerCommand) Validate() error {
+	return command.checkFlags(&command.BroadcastFlags, "")
+}
+
 func (command *answerCommand) Run() error {
-	file, err := command.readTipFile()
+	file, err := command.readTipFile(&command.ConfigFlag, func(session keyringSession) (client.KeyringEntry, error) { return session.findAskedTip(command.ID) })
 	if err != nil {
 		return err
 	}
@@ -88,12 +143,18 @@ func (command *answerCommand) Run() error {
 type correctCommand struct {
 	BroadcastFlags
 	TipSecretFlag
+	TipFlag
 	TipPublishedFlag
 	Text *string `arg:"" optional:"" help:"The correction, 1 to 3,840 bytes. Default: standard input."`
 }
 
+// Validate implements the hook of kong.
+func (command *correctCommand) Validate() error {
+	return command.checkFlags(&command.BroadcastFlags, command.Tip)
+}
+
 func (command *correctCommand) Run() error {
-	file, err := command.readTipFile()
+	file, err := command.readTipFile(&command.ConfigFlag, command.findTip)
 	if err != nil {
 		return err
 	}
@@ -103,13 +164,19 @@ func (command *correctCommand) Run() error {
 type retractCommand struct {
 	BroadcastFlags
 	TipSecretFlag
+	TipFlag
 	TipPublishedFlag
 	Text *string `arg:"" optional:"" help:"The reason, up to 3,840 bytes, or - for standard input."`
 }
 
+// Validate implements the hook of kong.
+func (command *retractCommand) Validate() error {
+	return command.checkFlags(&command.BroadcastFlags, command.Tip)
+}
+
 // Run first cancels a tip that has not left, because a retraction would still publish it.
 func (command *retractCommand) Run() error {
-	file, err := command.readTipFile()
+	file, err := command.readTipFile(&command.ConfigFlag, command.findTip)
 	if err != nil {
 		return err
 	}
@@ -204,12 +271,45 @@ func (flag *ConfigFlag) repeatCancellation(timeout time.Duration, request func(c
 
 type repliesCommand struct {
 	ConfigFlag
-	SecretFile string `required:"" placeholder:"FILE" help:"The file that \"send\" or \"reply\" has written."`
+	KeyringFlags
+	SecretFile string `placeholder:"FILE" help:"The file that \"send\" or \"reply\" has written."`
 	After      string `placeholder:"CURSOR" help:"Start after this cursor. Default: the start of the log."`
 	EntryFormatFlag
 }
 
+// Validate implements the hook of kong.
+func (command *repliesCommand) Validate() error {
+	return command.checkSource(command.SecretFile != "", true)
+}
+
+// printKeyringReplies prints each entry that has replies, and then those.
+func (command *repliesCommand) printKeyringReplies() error {
+	nodeClient, err := command.newClient()
+	if err != nil {
+		return err
+	}
+	catchUpErr := waitForCatchUp(nodeClient)
+	session, err := command.openKeyring(&command.ConfigFlag)
+	var missingUntil time.Time
+	for index := 0; index < len(session.entries) && err == nil; index++ {
+		entry := session.entries[index]
+		list, listErr := nodeClient.ListReplies(context.Background(), entry.Secret, cmp.Or(command.After, entry.RepliesCursor))
+		if len(list.Replies) > 0 && !command.JSON {
+			fmt.Println(describeKeyringEntry(entry))
+		}
+		if list.MissingUntil.After(missingUntil) {
+			missingUntil = list.MissingUntil
+		}
+		err = cmp.Or(command.printReplies(list.Replies, "  "), listErr)
+	}
+	reportMissingReplies(missingUntil)
+	return cmp.Or(err, catchUpErr)
+}
+
 func (command *repliesCommand) Run() error {
+	if command.usesKeyring() {
+		return command.printKeyringReplies()
+	}
 	file, fileErr := readSecretFile(command.SecretFile)
 	nodeClient, err := command.newClient()
 	if err := cmp.Or(fileErr, err); err != nil {
@@ -220,11 +320,19 @@ func (command *repliesCommand) Run() error {
 		return err
 	}
 	list, err := nodeClient.ListReplies(context.Background(), file.secret, command.After)
-	if !list.MissingUntil.IsZero() {
-		fmt.Fprintf(os.Stderr, "This desk's log has a gap, so it may lack replies from before %s. Another desk may have them.\n", list.MissingUntil.Format(time.RFC3339))
+	reportMissingReplies(list.MissingUntil)
+	return cmp.Or(command.printReplies(list.Replies, ""), err, catchUpErr)
+}
+
+func reportMissingReplies(until time.Time) {
+	if !until.IsZero() {
+		fmt.Fprintf(os.Stderr, "This desk's log has a gap, so it may lack replies from before %s. Another desk may have them.\n", until.Format(time.RFC3339))
 	}
-	for _, reply := range list.Replies {
-		line := []byte(describeReply(reply))
+}
+
+func (command *repliesCommand) printReplies(replies []client.Reply, indentation string) error {
+	for _, reply := range replies {
+		line := []byte(indentation + describeReply(reply))
 		if command.JSON {
 			line, _ = json.Marshal(reply) // Its time was decoded from JSON, and no other field can fail.
 		}
@@ -232,7 +340,7 @@ func (command *repliesCommand) Run() error {
 			return err
 		}
 	}
-	return cmp.Or(err, catchUpErr)
+	return nil
 }
 
 // describeReply puts the untrusted payload last.

@@ -44,6 +44,8 @@ var retractedLine = regexp.MustCompile(retractedLabel + `(?: ([0-9a-f]{8})\b)?`)
 type secretFile struct {
 	path, content string
 	secret        client.Secret
+	// passphrase is set instead of path for the tip of a keyring.
+	passphrase    client.Passphrase
 	tipID         string
 	linkedCount   int
 	lastRevision  int
@@ -248,7 +250,7 @@ func (file secretFile) cancelTip(ctx context.Context, nodeClient *client.Client)
 
 // recordRetraction keeps later commands from amending the tip at a desk that has never had its retraction.
 func (file secretFile) recordRetraction() {
-	if file.isRetracted {
+	if file.path == "" || file.isRetracted {
 		return
 	}
 	if err := file.appendLines("\n" + retractedLabel + " " + computeChecksum(file.secret) + "\n"); err != nil {

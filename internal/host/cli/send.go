@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,12 +37,13 @@ type BroadcastFlags struct {
 
 type sendCommand struct {
 	BroadcastFlags
+	KeyringFlags
 	Channel    *singleValue `placeholder:"NAME" help:"Local name of a channel. Its broadcasts share a tag and are delivered in order."`
 	NewChannel bool         `help:"Refuse the broadcast if the channel's name is in use, instead of linking it to the earlier ones."`
 	Unlimited  bool         `help:"Open the channel without a length limit, and so without the anonymity promise."`
 	Public     bool         `help:"Send in a feed: an unlimited, fast channel that shows this node as its sender. Needed on each of its broadcasts."`
 	Last       bool         `help:"End the channel with this broadcast, and tell its readers."`
-	SecretFile *string      `placeholder:"FILE" help:"Let the tip be answered, corrected and retracted, and write the only copy of its secret to the new FILE. The payload has at most 3,840 bytes then."`
+	SecretFile *string      `placeholder:"FILE" help:"Like --keyring, let the tip be answered, corrected and retracted, but write the only copy of its secret to the new FILE. The payload has at most 3,840 bytes then."`
 	Text       *string      `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
 }
 
@@ -66,7 +68,7 @@ func (command *sendCommand) Validate() error {
 	if command.Channel != nil && *command.Channel == "" {
 		return errors.New("--channel is empty; omit the flag to broadcast without a channel")
 	}
-	return command.BroadcastFlags.Validate()
+	return cmp.Or(command.checkSource(command.SecretFile != nil, false), command.BroadcastFlags.Validate())
 }
 
 // Validate implements the hook of kong.
@@ -94,6 +96,9 @@ func (command *sendCommand) Run() error {
 	}
 	if command.Channel != nil {
 		submission.Channel = string(*command.Channel)
+	}
+	if submission.Passphrase, err = command.readOptionalPassphrase(); err != nil {
+		return err
 	}
 	return command.broadcastSubmission(submission, command.Text, file)
 }
@@ -128,7 +133,7 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	} else if err != nil {
 		return addAdvice(command.addQueueAdvice(ctx, nodeClient, err))
 	}
-	if receipt.IsTipUnknown && !file.isCancelled {
+	if receipt.IsTipUnknown && !file.isCancelled && file.path != "" {
 		printRisk(fmt.Sprintf("this desk has no tip with the secret in %s; if that is mistyped, the %s has no effect", file.path, submission.Kind))
 	}
 	if receipt.IsTipUnknown && submission.Kind == client.KindRetraction && !submission.IsTipPublished && len(submission.Payload) > 0 {
@@ -141,11 +146,8 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 	if receipt, err = nodeClient.WaitUntilFinal(waitCtx, receipt); err != nil {
 		return err
 	}
-	switch isDelivered := receipt.State == client.StateAccepted || receipt.State == client.StateListed; {
-	case isDelivered && submission.Kind == client.KindRetraction:
-		file.recordRetraction()
-	case isDelivered && submission.Kind == "":
-		file.recordPublication()
+	if receipt.State == client.StateAccepted || receipt.State == client.StateListed {
+		handleDelivery(ctx, nodeClient, submission.Kind, receipt.ID, file)
 	}
 	command.printReceipt(submission, receipt)
 	switch receipt.State {
@@ -163,6 +165,22 @@ func (command *BroadcastFlags) broadcastSubmission(submission client.Submission,
 		return fmt.Errorf("%w; the node keeps sending it", errStillPending)
 	default:
 		return fmt.Errorf("%w: the node could not confirm it; some nodes may have delivered it", client.ErrOutcomeUnknown)
+	}
+}
+
+// handleDelivery records the delivered broadcast with id in file, and warns of a correction that another supersedes.
+func handleDelivery(ctx context.Context, nodeClient *client.Client, kind client.Kind, id string, file secretFile) {
+	switch kind {
+	case client.KindRetraction:
+		file.recordRetraction()
+	case "":
+		file.recordPublication()
+	case client.KindCorrection:
+		ctx, cancel := context.WithTimeout(ctx, tipCheckTimeout)
+		defer cancel()
+		if entry, _ := nodeClient.GetMessage(ctx, id); entry.Status == client.StatusCorrected { // After an error it is zero.
+			printRisk("readers see another correction, which was sent at about the same time; repeat the command if this one should win")
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/kept"
 )
 
 // Invariant: a tip's status is that of the highest amendment that the desk has ever had, in whatever order they came. So the
@@ -42,7 +43,7 @@ func (log *Log) archiveEntries(ctx context.Context, first, end inbox.Position) (
 		return nil, err
 	}
 	count, _ := slices.BinarySearch(positions, end)
-	var amendments []inboxlog.Entry
+	var amendments, conversations []inboxlog.Entry
 	var budgets inboxlog.ArchivedBudgets
 	for index, position := range positions[:count] {
 		entry, err := log.ReadEntryAt(position)
@@ -53,10 +54,17 @@ func (log *Log) archiveEntries(ctx context.Context, first, end inbox.Position) (
 		case f == nil:
 		case f.kind == frameTip:
 			budgets.Accounts = append(budgets.Accounts, newMaskedAccount(f, entry.Message.PublicKey(), entry.Message.Sequence()))
+			conversations = append(conversations, labelKeptFrame(entry, f))
 		case f.kind == frameSealed:
 			replyPositions, budgets.Markers = append(replyPositions, position), append(budgets.Markers, f.linked.Marker)
+			conversations = append(conversations, entry)
 		default:
 			amendments, budgets.Markers = append(amendments, entry), append(budgets.Markers, f.linked.Marker)
+		}
+		if len(conversations) == archiveBatchCount || index == count-1 && len(conversations) > 0 {
+			// A failure must not delay retention, which may be what frees the disk. ReplyList.MissingUntil covers the loss.
+			_ = log.Kept.AddEntries(kept.Replies, conversations)
+			conversations = nil
 		}
 		if len(amendments) == archiveBatchCount || index == count-1 {
 			if err := log.archiveAmendments(ctx, amendments); err != nil {

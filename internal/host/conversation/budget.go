@@ -129,9 +129,14 @@ func (log *Log) readBudget(ctx context.Context, secret Secret) (found budget, er
 	log.mutex.Unlock()
 	if err = log.updateIndex(ctx); err == nil && masked.Sequence == 0 {
 		var tip *framedEntry
-		if tip, err = log.findTip(author); tip != nil {
+		tip, err = log.findTip(author)
+		found.isArchived = tip != nil && tip == log.getCopies().tips[author]
+		if tip == nil && err == nil {
+			tip, _ = log.findKeptTip(author) // The archived accounts may have it too.
+			found.isArchived = tip != nil
+		}
+		if tip != nil {
 			masked = newMaskedAccount(tip.frame, tip.Message.PublicKey(), tip.Message.Sequence())
-			found.isArchived = tip == log.getCopies().tips[author]
 		}
 	}
 	if masked.Sequence == 0 {

@@ -25,8 +25,9 @@ func newError(code client.ErrorCode, format string, arguments ...any) error {
 type Request struct {
 	Kind client.Kind
 	Text []byte
-	// Secret may be nil in a question.
+	// Secret may be nil in a question. A tip or a question can have a Keyring instead, from which its secret derives.
 	Secret         *Secret
+	Keyring        *Keyring
 	To             message.ID
 	IsSigned       bool
 	LinkedCount    int
@@ -73,6 +74,11 @@ func (log *Log) NewDraft(ctx context.Context, request Request, submission *outbo
 	if len(request.Text) > maxSize {
 		return nil, newError(client.CodePayloadTooLarge, "the payload has %d bytes; the limit is %d for this %s", len(request.Text), maxSize, request.Kind)
 	}
+	if request.Keyring != nil {
+		if err := request.Keyring.CheckText(request.Text); err != nil {
+			return nil, err
+		}
+	}
 	err := draft.readInputs(ctx)
 	submission.Payload, submission.IsLinked, submission.IsSigned = draft.buildIdentity(), true, draft.IsSigned
 	if request.Kind == client.KindCorrection || request.Kind == client.KindRetraction {
@@ -90,16 +96,25 @@ func (log *Log) NewDraft(ctx context.Context, request Request, submission *outbo
 // buildIdentity returns what all repeats of the request have in common.
 func (draft *Draft) buildIdentity() []byte {
 	if draft.Kind == client.KindTip {
-		author := draft.Secret.deriveAuthor()
+		var author authorKey // The outbox stores a digest of the result, which must not depend on a keyring.
+		if draft.Keyring == nil {
+			author = draft.Secret.deriveAuthor()
+		}
 		return slices.Concat(draft.Text, author[:])
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v %s %t %q", draft.Kind, draft.Secret, draft.To, draft.IsSigned, draft.Text))
+	if draft.Keyring != nil {
+		digest = sha256.Sum256(digest[:])
+	}
 	return digest[:]
 }
 
 func (draft *Draft) readInputs(ctx context.Context) (err error) {
 	if draft.Kind == client.KindQuestion {
 		return draft.addressQuestion(ctx)
+	}
+	if draft.Keyring != nil { // A secret that derives from a new message has no history.
+		return nil
 	}
 	if draft.Kind == client.KindRetraction {
 		historyCtx, cancel := context.WithTimeout(ctx, historyTimeout)
@@ -152,10 +167,7 @@ func (draft *Draft) addressQuestion(ctx context.Context) error {
 	case f == nil || f.kind != frameTip:
 		return newError(client.CodeInvalidRequest, "the message with this ID does not accept replies")
 	}
-	draft.tipAuthor = f.author
-	if draft.recipientKey, p.TipID = f.tip.ReplyKey, draft.To; draft.Secret != nil {
-		p.TipMAC, p.AnswerKey = draft.Secret.computeTipMAC(draft.To), [keySize]byte(draft.Secret.deriveDecryptionKey(client.KindAnswer).PublicKey().Bytes())
-	}
+	draft.tipAuthor, draft.recipientKey, p.TipID = f.author, f.tip.ReplyKey, draft.To
 	if draft.IsSigned {
 		p.Certificate, err = log.desk.loadCertificate(ctx)
 	}
@@ -183,7 +195,13 @@ func (draft *Draft) addressAnswer() error {
 
 // encodePayload runs in the core, and so does no I/O.
 func (draft *Draft) encodePayload(channel outbox.Channel) (payload []byte, err error) {
-	f, messageKey := frame{content: draft.Text}, deriveMessageKey(channel)
+	f, messageKey, sequence := frame{content: draft.Text}, deriveMessageKey(channel), channel.Last.Sequence+1
+	if draft.Keyring != nil {
+		draft.Secret = new(draft.Keyring.deriveSecret(messageKey, sequence))
+	}
+	if p := draft.plaintext; draft.Kind == client.KindQuestion && draft.Secret != nil {
+		p.TipMAC, p.AnswerKey = draft.Secret.computeTipMAC(draft.To), [keySize]byte(draft.Secret.deriveDecryptionKey(client.KindAnswer).PublicKey().Bytes())
+	}
 	if draft.Kind == client.KindRetraction && draft.mayLackTip() {
 		f.content = []byte(DefaultRetractionText)
 	}
@@ -198,10 +216,12 @@ func (draft *Draft) encodePayload(channel outbox.Channel) (payload []byte, err e
 	} else {
 		author = *draft.Secret
 	}
-	log, sequence := draft.log, channel.Last.Sequence+1
+	log := draft.log
 	f.kind, f.author = frameKinds[draft.Kind], author.deriveAuthor()
 	if draft.Kind == client.KindQuestion {
-		f.linked.Marker = deriveBudgetKey(author).deriveMarker(0, 0)
+		if f.linked.Marker = author.deriveQuestionMarker(); draft.Keyring != nil {
+			f.linked.Marker = draft.Secret.deriveQuestionMarker()
+		}
 		return f.encodePayload(author, channel), nil
 	}
 	log.mutex.Lock()

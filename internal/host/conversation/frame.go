@@ -125,5 +125,6 @@ func parseFrame(carrier *message.Message) *frame {
 // HasSubmittedPayload reports whether a tip whose outbox.Submission has the Payload submitted can be logged with stored.
 func HasSubmittedPayload(stored, submitted []byte) bool {
 	f := splitFrame(stored)
-	return bytes.Equal(stored, submitted) || f != nil && bytes.Equal(slices.Concat(f.content, f.author[:]), submitted)
+	hasAuthor := func(author authorKey) bool { return bytes.Equal(slices.Concat(f.content, author[:]), submitted) }
+	return bytes.Equal(stored, submitted) || f != nil && (hasAuthor(f.author) || hasAuthor(authorKey{}))
 }

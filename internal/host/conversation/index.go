@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
+	"treecast/internal/host/kept"
 	"treecast/internal/host/store"
 	"treecast/internal/host/wait"
 )
@@ -329,6 +330,7 @@ func (log *Log) Follow(ctx context.Context) {
 		}
 		if time.Since(pruneTime) > pruneInterval {
 			log.pruneIndex(ctx)
+			_ = log.Kept.RemoveOlderChunks(kept.Replies, time.Now().Add(-maxKeptAge)) // The next call repeats it.
 			log.saveVerdicts(ctx)
 			pruneTime = time.Now()
 		}

@@ -1,12 +1,50 @@
 package conversation
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
+	"slices"
+	"time"
 
 	"treecast/internal/core/inbox"
+	"treecast/internal/format/clock"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/kept"
 )
+
+// Invariant: kept.Replies has all desks' replies and tips with a secret that the log has dropped, and loses them in the order of
+// their arrival. So it shows no sender, and a keyring that finds a tip or a question there also finds the later replies.
+
+// maxKeptAge bounds what a leaked secret or passphrase opens on a seized disk.
+const maxKeptAge = 30 * 24 * time.Hour
+
+// labelKeptFrame returns entry as kept.Store.AddEntries needs it for the frame f.
+func labelKeptFrame(entry inboxlog.Entry, f *frame) inboxlog.Entry {
+	entry.Annotation = &inboxlog.Annotation{}
+	entry.Annotation.AuthorKey, entry.Annotation.AcceptsReplies = hex.EncodeToString(f.author[:]), f.kind == frameTip
+	return entry
+}
+
+// hasKeptSuccessors reports whether kept.Replies has the tip of author, and so has lost nothing that followed it.
+func (log *Log) hasKeptSuccessors(author authorKey) bool {
+	records, _ := log.Kept.ListRecords() // After an error there are none.
+	return slices.ContainsFunc(records, func(record kept.Record) bool {
+		return record.AuthorPrefix == [8]byte(author[:]) && record.GetCollection() == kept.Replies
+	})
+}
+
+// findCursorBefore returns a cursor that spares a scan the kept frames from before limit, or "".
+func (log *Log) findCursorBefore(limit clock.Network) string {
+	records, _ := log.Kept.ListRecords() // The scan has the error.
+	count, _ := slices.BinarySearchFunc(records, limit, func(record kept.Record, limit clock.Network) int { return cmp.Compare(record.AppendTime, limit) })
+	for _, record := range slices.Backward(records[:count]) {
+		if log.hasLogPosition(record) {
+			return record.GetLogCursor()
+		}
+	}
+	return ""
+}
 
 // Keeper gets the positions [first, end) before retention removes them. An error delays that, and repeats the call.
 type Keeper func(ctx context.Context, first, end inbox.Position) error

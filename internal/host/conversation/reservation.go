@@ -22,8 +22,9 @@ type reservation struct {
 	// id is zero until HandleSubmission.
 	id    message.ID
 	state outbox.State
-	// account is set for a tip.
+	// account and text are set for a tip.
 	account inboxlog.MaskedAccount
+	text    []byte
 	// charge is set for an answer or an amendment that this process has encoded.
 	charge charge
 	// position is the end of the log at the last change of state.
@@ -40,7 +41,7 @@ func (f *frame) getReservationKey() reservationKey { return reservationKey{f.kin
 func (index *index) reserveFrame(f *frame, messageKey []byte, sequence uint32) *reservation {
 	added := &reservation{state: outbox.StatePending}
 	if f.kind == frameTip {
-		added.account = newMaskedAccount(f, messageKey, sequence)
+		added.account, added.text = newMaskedAccount(f, messageKey, sequence), f.content
 	}
 	index.reservations[f.getReservationKey()] = added
 	return added

@@ -21,10 +21,14 @@ func (draft *Draft) chargeBudget(bits float64) (fields linkedFields, err error) 
 	index := &draft.log.index
 	recent := index.getRecentRank(draft.Secret.deriveAuthor())
 	linkedCount := max(index.discountClaim(draft.Secret.deriveAuthor(), draft.LinkedCount), draft.countLinked(index.newRecentMarkerTest()))
-	if err := draft.checkBudget(linkedCount, max(draft.latest.kind, recent.kind) == frameRetraction); err != nil {
+	limit, status := draft.limit, max(draft.latest.kind, recent.kind)
+	if draft.Kind == client.KindAnswer && status != frameRetraction && draft.getNextRevision(recent) == 1 {
+		limit-- // The last broadcast is reserved for the first correction.
+	}
+	if err := draft.checkBudget(linkedCount, limit, status == frameRetraction); err != nil {
 		return fields, err
 	}
-	draft.LinkedCount = linkedCount + max(min(int(math.Round(bits/draft.slowBits)), draft.limit-linkedCount), 1)
+	draft.LinkedCount = linkedCount + max(min(int(math.Round(bits/draft.slowBits)), limit-linkedCount), 1)
 	draft.charge = charge{draft.Secret.deriveAuthor(), linkedCount, draft.LinkedCount}
 	index.consumeRefund(draft.charge)
 	fields.Marker = draft.budget.deriveMarker(draft.LinkedCount, draft.limit)
@@ -61,7 +65,7 @@ func (draft *Draft) mayLackTip() bool {
 	return draft.budget.channelLength == 0 && !draft.IsTipPublished
 }
 
-func (draft *Draft) checkBudget(linkedCount int, isRetracted bool) error {
+func (draft *Draft) checkBudget(linkedCount, limit int, isRetracted bool) error {
 	_, isCancelled := draft.log.index.cancelledTips.Get(draft.Secret.deriveAuthor())
 	switch {
 	case isRetracted && draft.Kind != client.KindAnswer:
@@ -79,6 +83,9 @@ func (draft *Draft) checkBudget(linkedCount int, isRetracted bool) error {
 	case linkedCount >= draft.limit && draft.budget.channelKind != channelUnlimited:
 		return newError(client.CodeBudgetExhausted, "%d broadcasts are linked to the tip, and more than %d would endanger its sender; "+
 			"only a retraction can be sent", linkedCount, draft.limit)
+	case linkedCount >= limit && draft.budget.channelKind != channelUnlimited:
+		return newError(client.CodeBudgetExhausted, "%d broadcasts are linked to the tip, and more than %d would endanger its sender; "+
+			"the last is reserved for a correction, and a retraction can be sent too", linkedCount, draft.limit)
 	}
 	return nil
 }

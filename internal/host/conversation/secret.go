@@ -28,6 +28,10 @@ func ParseSecret(text client.Secret) (Secret, error) {
 	return Secret(decoded), nil
 }
 
+func (secret Secret) formatText() client.Secret {
+	return client.Secret(client.SecretPrefix + hex.EncodeToString(secret[:]))
+}
+
 func drawSecret() Secret {
 	secret, _ := ParseSecret(client.NewSecret()) // A new secret is well-formed.
 	return secret

@@ -319,3 +319,14 @@ func (store *Store) RemoveCollections(isSelected func(Collection) bool) error {
 		return store.removeChunks(next, isRemoved)
 	})
 }
+
+// RemoveOlderChunks durably erases the messages of collection that were added before limit.
+func (store *Store) RemoveOlderChunks(collection Collection, limit time.Time) error {
+	isExpired := func(listed *chunk) bool {
+		return listed.collection == collection && int64(listed.number) < limit.UnixMicro()
+	}
+	if current, err := store.getState(); !slices.ContainsFunc(current.chunks, isExpired) {
+		return err
+	}
+	return store.changeState(func(next *state) error { return store.removeChunks(next, isExpired) })
+}

@@ -18,7 +18,7 @@ type Collection string
 
 // The collections that belong to no watch.
 const (
-	// Replies has questions and answers.
+	// Replies has questions, answers and the tips that accept them.
 	Replies Collection = "replies"
 	// Amendments has backfilled corrections and retractions, whether or not they match.
 	Amendments Collection = "amendments"
@@ -94,6 +94,9 @@ func (record Record) GetNumber() uint64 { return record.chunk.number + uint64(re
 
 // GetCollection returns the collection that has the record.
 func (record Record) GetCollection() Collection { return record.chunk.collection }
+
+// IsTipWithSecret reports whether the message accepts replies.
+func (record Record) IsTipWithSecret() bool { return record.AuthorPrefix != [8]byte{} }
 
 // IsBackfilled reports whether the message was never in the log.
 func (record Record) IsBackfilled() bool { return record.Position == 0 }

@@ -2,9 +2,9 @@
 // page's memory, and nothing marks a tip in the feed as this desk's own.
 
 import { getChannelChoice, refreshChannels, requireChannelChoice, restoreChannelChoice, selectOpenedChannel, startChannels } from './channels.js';
-import { showNewSecret } from './conversation.js';
-import { createElement, formatCount, getElement, isolateText, resetField, showText } from './dom.js';
+import { createElement, formatCount, getElement, resetField, showText } from './dom.js';
 import { describeError } from './errors.js';
+import { getPassphrase, requirePassphrase } from './keyring.js';
 import { trackProgress } from './outbox.js';
 import { isAimedClick } from './pointer.js';
 import { CONNECT_TIMEOUT_MS, OUTCOME_LIFETIME_MS, Submission } from './submission.js';
@@ -120,14 +120,14 @@ function removeFromDraft(text) {
 }
 
 async function sendDraft() {
+  const acceptsReplies = getElement('accepts-replies').checked;
+  if (acceptsReplies && !getPassphrase() && !findObstacle() && !await requirePassphrase()) return;
   const [text, choice, obstacle] = [getDraft().value, getChannelChoice(), findObstacle()];
   const destination = { name: choice.name, isNew: choice.isNew, tag: choice.channel?.tag };
   const setState = addOutcome(text, destination);
   if (obstacle) return setState('refused', obstacle);
   setState('saving', 'Waiting for Treecast. Keep this page open.');
-  const created = getElement('accepts-replies').checked ? showNewSecret(getElement('secrets'),
-    `It reads the replies to “${isolateText(text.slice(0, 40))}”, corrects and retracts that tip, and proves that you sent it.`) : undefined;
-  const submission = lockingSubmission = new Submission(text, choice, { secret: created?.secret });
+  const submission = lockingSubmission = new Submission(text, choice, { passphrase: acceptsReplies && getPassphrase() });
   unconfirmedTexts.add(text);
   renderDraft();
   const unlockForm = () => {
@@ -145,14 +145,12 @@ async function sendDraft() {
     });
     if (receipt.state !== 'unknown' && receipt.state !== 'failed') {
       destination.tag = receipt.tag;
-      if (receipt.linked_count) created?.addCount(receipt.linked_count);
       if (choice.isNew) selectOpenedChannel(choice.name, receipt);
       removeFromDraft(text);
       setState('pending', describePending(receipt), receipt);
-    } else if (!choice.name) created?.addCount(1); // Only the node knows the count of a channel.
+    }
   } catch (error) {
     if (receipt) throw error; // The tip is stored, so this is no refusal.
-    created?.eraseSecret();
     return setState(...describeRefusal(error));
   } finally {
     clearTimeout(unlockTimer);
@@ -161,7 +159,6 @@ async function sendDraft() {
     refreshChannels();
   }
   const state = await submission.waitUntilFinal(receipt, (pending) => setState('pending', describePending(pending), pending));
-  if (state === 'cancelled') created?.eraseSecret();
   setState(state, explanationByFinalState[state]);
 }
 

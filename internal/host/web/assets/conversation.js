@@ -1,42 +1,22 @@
-// Questions, answers, corrections and retractions. A secret exists only in this page's memory, until its user dismisses it.
+// Questions, answers, corrections and retractions. A secret exists only in this page's memory, while its dialog or its keyring is open.
 
-import { fetchJSON } from './api.js';
+import { fetchJSON, sleep } from './api.js';
 import { createElement, formatCount, getElement, isolateText, resetField, showPane, showText } from './dom.js';
 import { describeError, describeInputError } from './errors.js';
+import { getPassphrase, requirePassphrase } from './keyring.js';
 import { trackProgress } from './outbox.js';
 import { isAimedClick } from './pointer.js';
-import { QUESTION_LABEL, formatChecksum, mergeCounts, parseSecret } from './secret.js';
+import { formatSecret, mergeCounts, parseSecret } from './secret.js';
 import { OUTCOME_LIFETIME_MS, Submission, cancelUnsentTip } from './submission.js';
-import { MAX_FRAMED_SIZE, SECRET_PREFIX, createTextNodes, decodePayload, describeInvisibleCharacters, describeSize, encodeText, findDisclosure } from './text.js';
+import { MAX_FRAMED_SIZE, createTextNodes, decodePayload, describeInvisibleCharacters, describeSize, encodeText, findDisclosure } from './text.js';
 
 const MAX_REPLY_SIZE = 3072;
+// A correction from another desk can arrive shortly after this desk's own is accepted.
+const SUPERSESSION_CHECK_COUNT = 10;
 // The node's scan at a start delays a correction in any case, but must not delay a retraction.
 const tipCheckTimeoutMsByKind = { correction: 60_000, retraction: 2500 };
 
 const [questionDialog, authorDialog] = ['question-dialog', 'author-dialog'].map(getElement);
-
-// Shows a new secret in container, and returns it with functions that erase it and that add its tip's count.
-export function showNewSecret(container, description, { isForQuestion } = {}) {
-  const secret = SECRET_PREFIX + [...crypto.getRandomValues(new Uint8Array(32))].map((byte) => byte.toString(16).padStart(2, '0')).join('');
-  const suffix = createElement('code', {}, `secret_checksum ${formatChecksum(secret)}${isForQuestion ? ` ${QUESTION_LABEL}` : ''}`);
-  const copySecret = ({ target }) => navigator.clipboard.writeText(`${secret} ${suffix.textContent}`)
-    .then(() => showText(target, 'Copied'), () => showText(target, 'Not copied: select it'));
-  const copyButton = createElement('button', { type: 'button', onclick: copySecret }, 'Copy');
-  const element = createElement('div', { className: 'secret notice' },
-    createElement('p', {}, createElement('strong', {}, 'Save this secret, with the words after it. '), `It is the only copy. ${description}`),
-    createElement('code', {}, secret), ' ', suffix,
-    createElement('div', { className: 'row' },
-      copyButton, createElement('button', { type: 'button', onclick: (event) => isAimedClick(event) && element.remove() }, 'I have saved it')));
-  container.prepend(element);
-  element.scrollIntoView({ block: 'center' });
-  // Without the count, a desk whose log has dropped the tip sends only a retraction.
-  const addCount = (linkedCount) => {
-    if (!element.isConnected) return showCounts(container, secret, { linkedCount, lastRevision: 0 });
-    suffix.append(` linked_count ${linkedCount}`);
-    showText(copyButton, copyButton.textContent === 'Copied' ? 'Copy again' : 'Copy');
-  };
-  return { secret, addCount, eraseSecret: () => element.remove() };
-}
 
 const textByState = {
   accepted: 'Accepted. The network has it.',
@@ -51,7 +31,7 @@ function showOutcome(element, text) {
   element.scrollIntoView({ block: 'nearest' });
 }
 
-const createPayloadNodes = ({ payload }) => createTextNodes(decodePayload(payload).text);
+export const createPayloadNodes = ({ payload }) => createTextNodes(decodePayload(payload).text);
 
 const createQuotationNodes = (tip) => [createElement('strong', {}, tip.status ? `Later ${tip.status}: ` : ''), ...createPayloadNodes(tip)];
 
@@ -80,7 +60,7 @@ function trackSubmission(dialog, kind, text) {
   const renderItem = () => {
     item.dataset.state = state;
     item.replaceChildren(createElement('strong', {}, `Your ${kind}: `), line);
-    if (['saving', 'refused', 'failed', 'unknown'].includes(state)) item.append(createElement('blockquote', { className: 'tip-text' }, text));
+    if (['saving', 'refused', 'failed', 'unknown', 'superseded'].includes(state)) item.append(createElement('blockquote', { className: 'tip-text' }, text));
     if (state !== 'saving' && state !== 'pending') item.append(createElement('button', { type: 'button', onclick: (event) => isAimedClick(event) && item.remove() }, 'Dismiss'));
   };
   const moveToSidebar = () => {
@@ -99,7 +79,7 @@ function trackSubmission(dialog, kind, text) {
     if (state !== 'saving' && state !== 'pending') submissionsByDialog.get(dialog).delete(detach);
     if (!isDetached && !line.isConnected && state !== 'accepted' && state !== 'pending') moveToSidebar(); // A later outcome has replaced it.
     if (isDetached) renderItem();
-    if (isDetached && state === 'accepted') setTimeout(() => item.remove(), OUTCOME_LIFETIME_MS);
+    if (isDetached && state === 'accepted') setTimeout(() => state === 'accepted' && item.remove(), OUTCOME_LIFETIME_MS);
   };
   submissionsByDialog.get(dialog).add(detach);
   outcome.replaceChildren(line);
@@ -139,17 +119,29 @@ function findTextObstacle(field, kind) {
   return encodeText(field.value).length > getMaxSize(field) ? 'The text is too long.' : findDisclosure(field.value);
 }
 
-// Sends the text of the field with id, and returns false if nothing was or will be stored. counts are those of an author's secret.
-async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) {
+// Resolves to true if the node shows that another amendment outranks the correction with id.
+async function isSuperseded(id) {
+  for (let count = 0; count < SUPERSESSION_CHECK_COUNT; count++, await sleep(1000)) {
+    if (await fetchJSON('GET', `/v1/messages/${id}`).then((entry) => entry.status === 'corrected', () => false)) return true;
+  }
+  return false;
+}
+
+// The number of the latest correction that this page has submitted. That one may supersede the others.
+let correctionCount = 0;
+
+// Sends the text of the field with id. counts are those of an author's secret.
+async function sendText(dialog, id, { query, secret, passphrase, counts, mustCheckSecret }) {
   const [field, outcome, controls] = [`#${id}`, '[role=status]', 'fieldset'].map((selector) => dialog.querySelector(selector));
   const obstacle = findTextObstacle(field, query.kind);
   if (obstacle) {
     // A repeated key finds the field empty, and must not deny what the first has sent.
     if (field.value || !outcome.querySelector('.submission')) showOutcome(outcome, `Not sent. ${obstacle}`);
-    return false;
+    return;
   }
   const [text, isWarned] = [field.value, Boolean(getElement('secret').dataset.isWarned)];
   const { setState, isInDialog } = trackSubmission(dialog, query.kind, text);
+  const [hasKeyringEntry, correctionNumber] = [dialog.classList.contains('has-keyring-entry'), query.kind === 'correction' && ++correctionCount];
   controls.disabled = true;
   setState('saving', 'Saving. Keep this page open.');
   outcome.scrollIntoView({ block: 'nearest' });
@@ -164,27 +156,28 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     if (omitsReason && !counts.mayHaveCopies) {
       setState('cancelled', `The tip had not left this desk, and is erased. Neither it nor the retraction is sent.${describeSuccessors(cancelled)}`);
       if (isInDialog()) clearField(id);
-      return false;
+      return;
     }
     // Sending again after the warning of checkSecret asserts that the tip is public.
     isTipPublished = mustCheckSecret && (counts.isPublished || (isWarned && !cancelled));
     if (mustCheckSecret && !cancelled && !await checkSecret(secret, query.kind, wasUnanswered)) {
       setState('refused', 'Not sent. This computer has no tip with this secret. The tip may be cancelled, or the secret may be mistyped or that of a question. If the tip has been published, send again.');
-      return false;
+      return;
     }
-    submission = new Submission(omitsReason ? '' : text, {}, { secret, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision, tip_published: isTipPublished } });
+    submission = new Submission(omitsReason ? '' : text, {}, { secret, passphrase, query: { ...query, linked_count: known?.linkedCount, last_revision: known?.lastRevision, tip_published: isTipPublished } });
     receipt = await submission.storeTip(() => {});
   } catch (error) {
     setState('refused', `Not sent. ${describeInputError(error, {
+      ...(error.message.includes('reserved for a correction') && { budget_exhausted: 'Another answer could reveal your desk. You can still correct and retract the tip.' }),
       not_found: error.message.includes('linked_count') ? 'The tip has left this computer’s log or has not arrived. Enter the secret with the “linked_count” that you saved.'
         : 'This computer does not store the tip or the question.',
     })}`);
-    return false;
+    return;
   } finally {
     if (isInDialog()) {
       controls.disabled = false;
       if (receipt?.id && getElement(id)) clearField(id);
-      getElement(id)?.focus({ preventScroll: true });
+      outcome.focus({ preventScroll: true }); // In the field, a repeated Enter would add a line.
     }
   }
   const notes = [
@@ -202,14 +195,16 @@ async function sendText(dialog, id, { query, secret, counts, mustCheckSecret }) 
     const latest = await mergeCounts(secret, isUncounted
       ? { linkedCount: known.linkedCount && known.linkedCount + 1, lastRevision: known.lastRevision + (query.kind === 'correction' ? 1 : 0) }
       : { linkedCount: receipt.linked_count, lastRevision: query.kind === 'correction' ? receipt.revision : 0 });
-    showCounts(getElement(isInDialog() ? 'author-counts' : 'secrets'), secret, latest);
+    if (!hasKeyringEntry) showCounts(getElement(isInDialog() ? 'author-counts' : 'secrets'), secret, latest);
   }
   if (isInDialog()) dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });
-  submission.waitUntilFinal(receipt, reportPending).then((state) => {
+  submission.waitUntilFinal(receipt, reportPending).then(async (state) => {
     setState(state, textByState[state] + notes);
-    if ((state === 'failed' || state === 'unknown') && isInDialog() && getElement(id)?.value === '') getElement(id).value = text;
+    if (state === 'accepted' && correctionNumber && await isSuperseded(receipt.id) && correctionNumber === correctionCount) {
+      setState(state = 'superseded', 'Published, but readers see another correction, which another desk sent at about the same time. Send yours again if it should win.');
+    }
+    if (['failed', 'unknown', 'superseded'].includes(state) && isInDialog() && getElement(id)?.value === '') getElement(id).value = text;
   });
-  return true;
 }
 
 export function openQuestion(tip) {
@@ -219,28 +214,41 @@ export function openQuestion(tip) {
   showTip(tip);
   fetchJSON('GET', `/v1/messages/${tip.id}`).then(showTip, () => {}); // An amendment may have arrived since the list was loaded.
   getElement('send-question').onclick = async () => {
-    const created = getElement('accepts-answer').checked
-      ? showNewSecret(getElement('question-secrets'), 'Enter it under “Use a secret” to read the answer.', { isForQuestion: true }) : undefined;
+    const acceptsAnswer = getElement('accepts-answer').checked;
+    if (acceptsAnswer && !getPassphrase() && !findTextObstacle(getElement('question'), 'question') && !await requirePassphrase()) return;
     const query = { kind: 'question', to: tip.id, signed: getElement('is-signed').checked };
-    if (!await sendText(questionDialog, 'question', { query, secret: created?.secret })) created?.eraseSecret();
+    sendText(questionDialog, 'question', { query, passphrase: acceptsAnswer && getPassphrase() });
   };
   getElement('is-signed').checked = false;
   questionDialog.showModal();
   getElement('question').focus();
 }
 
-function readSecret() {
+function readSecret(errorPrefix = '') {
   const parsed = parseSecret(getElement('secret').value);
-  if (parsed.error) showOutcome(getElement('author-outcome'), `Not sent. ${parsed.error}`);
+  if (parsed.error) showOutcome(getElement('author-outcome'), errorPrefix + parsed.error);
   return parsed;
 }
 
-// Resolves to undefined if the lookup fails.
-async function isTipUnknown(secret, kind) {
+// Resolves to what the node knows of the tip with secret, or to undefined if the lookup fails.
+async function lookUpTip(secret, kind) {
   const options = { timeoutMs: tipCheckTimeoutMsByKind[kind] };
   return fetchJSON('GET', '/v1/status', options)
     .then((status) => fetchJSON('GET', '/v1/replies', { ...options, query: { after: status.end_cursor }, headers: { 'Treecast-Secret': secret } }))
-    .then((page) => Boolean(page.is_tip_unknown), () => undefined);
+    .then((page) => ({ isUnknown: Boolean(page.is_tip_unknown), payload: page.tip_payload }), () => undefined);
+}
+
+// Quotes the tip of the entered secret above its replies and in the confirmation of a retraction. tip is undefined until it is known.
+function showAuthorTip(tip) {
+  const absence = tip ? 'This computer does not have the text of a tip with this secret.' : 'The tip is not identified yet.';
+  getElement('author-tip').replaceChildren(...(tip?.payload ? createPayloadNodes(tip) : []));
+  getElement('retraction-tip').replaceChildren(...(tip?.payload ? createPayloadNodes(tip) : [absence]));
+}
+
+async function identifyTip() {
+  const { secret } = parseSecret(getElement('secret').value);
+  const tip = secret && await lookUpTip(secret, 'correction');
+  if (tip && parseSecret(getElement('secret').value).secret === secret) showAuthorTip(tip);
 }
 
 // Resolves to false, once for each typed secret, if that may be mistyped or its tip cancelled.
@@ -248,19 +256,18 @@ async function isTipUnknown(secret, kind) {
 async function checkSecret(secret, kind, mayBeCancelled) {
   const field = getElement('secret');
   if (field.dataset.isWarned) return true;
-  if (!(await isTipUnknown(secret, kind) ?? mayBeCancelled)) return true;
+  if (!((await lookUpTip(secret, kind))?.isUnknown ?? mayBeCancelled)) return true;
   if (parseSecret(field.value).secret === secret) field.dataset.isWarned = 'true';
   return false;
 }
 
 function sendAsAuthor(kind, to) {
-  const { secret, isRetracted, isForQuestion, ...counts } = readSecret();
-  if (isForQuestion) showOutcome(getElement('author-outcome'), 'Not sent. This is the secret of a question, which only reads its answers.');
-  else if (isRetracted && !to) showOutcome(getElement('author-outcome'), 'Not sent. The tip is retracted already.');
+  const { secret, isRetracted, ...counts } = readSecret('Not sent. ');
+  if (isRetracted && !to) showOutcome(getElement('author-outcome'), 'Not sent. The tip is retracted already.');
   else if (secret) sendText(authorDialog, to ? `answer-${to}` : 'author-text', { secret, counts, query: { kind, to }, mustCheckSecret: !to });
 }
 
-function createReplyElement(reply) {
+export function createReplyElement(reply) {
   const origin = reply.kind === 'answer' ? 'Answer from the sender of this tip'
     : reply.desk_name ? `Question from ${isolateText(reply.desk_name)}, whose name the operator has certified` : 'Question from an unknown member';
   const element = createElement('li', {}, createElement('strong', {}, origin),
@@ -283,7 +290,7 @@ function createReplyElement(reply) {
 // The secret whose replies the open dialog lists.
 let searchedSecret;
 
-async function findReplies() {
+async function findReplies(firstCursor) {
   const [field, { secret }, outcome, replies] = [getElement('secret'), readSecret(), getElement('author-outcome'), []];
   if (!secret) return;
   showText(outcome, 'Searching…');
@@ -291,7 +298,7 @@ async function findReplies() {
   try {
     const { catching_up: isCatchingUp } = await fetchJSON('GET', '/v1/status');
     let [missingUntil, hasTip] = ['', false];
-    for (let page = { has_more: true }; page.has_more; replies.push(...page.replies)) {
+    for (let page = { has_more: true, next_cursor: firstCursor }; page.has_more; replies.push(...page.replies)) {
       page = await fetchJSON('GET', '/v1/replies', { query: { after: page.next_cursor }, headers: { 'Treecast-Secret': secret } });
       if (parseSecret(field.value).secret !== secret) return; // The user has closed the dialog or entered another secret.
       if (page.missing_until > missingUntil) missingUntil = page.missing_until;
@@ -300,7 +307,7 @@ async function findReplies() {
     searchedSecret = secret;
     getElement('replies').replaceChildren(...replies.map(createReplyElement));
     searchText.data = [
-      !replies.length && 'This computer stores no reply for this secret.',
+      !replies.length && 'This computer stores no reply for it.',
       !replies.length && !hasTip && 'It stores no tip with it either, so check it for a typing error unless it is that of a question.',
       isCatchingUp && 'Treecast is still fetching what it missed, so search again later.',
       missingUntil && `Replies from before ${new Date(missingUntil).toLocaleString()} may be missing here. Another desk may have them.`,
@@ -311,9 +318,18 @@ async function findReplies() {
   }
 }
 
+// Opens the dialog for the tip of a keyring.
+export function openAuthorDialog(entry) {
+  getElement('secret').value = getElement('secret-export').querySelector('code').textContent = formatSecret(entry);
+  authorDialog.classList.add('has-keyring-entry');
+  showAuthorTip(entry);
+  authorDialog.showModal();
+  findReplies(entry.replies_cursor);
+}
+
 export function startConversations() {
   const showConfirmation = (isShown) => { [getElement('retract').hidden, getElement('retraction-confirmation').hidden] = [isShown, !isShown]; };
-  getElement('use-secret').onclick = getElement('show-replies').onclick = () => authorDialog.showModal();
+  getElement('use-secret').onclick = () => authorDialog.showModal();
   getElement('secret-form').onsubmit = (event) => {
     event.preventDefault();
     findReplies();
@@ -321,6 +337,7 @@ export function startConversations() {
   getElement('correct').onclick = () => sendAsAuthor('correction');
   getElement('retract').onclick = () => {
     showConfirmation(true);
+    if (!getElement('author-tip').hasChildNodes()) identifyTip();
     getElement('retraction-confirmation').scrollIntoView({ block: 'nearest' });
   };
   getElement('confirm-retraction').onclick = (event) => {
@@ -334,7 +351,11 @@ export function startConversations() {
       if (target.matches('textarea')) renderTextNote(target);
       if (target.id !== 'secret') return;
       delete target.dataset.isWarned;
-      if (parseSecret(target.value).secret !== searchedSecret) getElement('replies').replaceChildren();
+      const { secret, isForQuestion } = parseSecret(target.value);
+      if (secret !== searchedSecret) getElement('replies').replaceChildren();
+      dialog.classList.toggle('is-for-question', Boolean(isForQuestion));
+      showAuthorTip(undefined);
+      identifyTip();
       showConfirmation(false);
     };
     dialog.onkeydown = (event) => {
@@ -355,14 +376,18 @@ export function startConversations() {
       showConfirmation(false);
       getElement('replies').replaceChildren();
       searchedSecret = undefined;
-      const unsaved = dialog.querySelectorAll('.secret, .secret-counts');
+      dialog.classList.remove('has-keyring-entry', 'is-for-question');
+      getElement('secret-export').open = false;
+      getElement('secret-export').querySelector('code').textContent = '';
+      showAuthorTip(undefined);
+      const unsaved = dialog.querySelectorAll('.secret-counts');
       getElement('secrets').prepend(...unsaved);
       if (unsaved.length || isSaving || document.querySelector('.successor')) showPane('sidebar');
       unsaved[0]?.scrollIntoView({ block: 'center' });
     };
   }
   addEventListener('beforeunload', (event) => {
-    const hasUnsaved = document.querySelector('.secret, .successor, .secret-counts, fieldset:disabled, #outcomes [data-state=saving]');
+    const hasUnsaved = document.querySelector('.successor, .secret-counts, fieldset:disabled, #outcomes [data-state=saving]');
     if (hasUnsaved || hasDraft(questionDialog) || hasDraft(authorDialog)) event.preventDefault();
   });
 }

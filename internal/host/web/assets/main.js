@@ -8,6 +8,8 @@ import { getElement, showPane, showText } from './dom.js';
 import { applyCatchUp, applyMuteChange, leaveView, moveFocus, startFeed } from './feed.js';
 import { watchGaps } from './gaps.js';
 import { renderHealth } from './health.js';
+import { startKeyring } from './keyring.js';
+import { startKeyringList } from './keyringlist.js';
 import { startMutes } from './mute.js';
 import { refreshOutbox, startOutbox } from './outbox.js';
 import { startWatches } from './watches.js';
@@ -66,6 +68,8 @@ function startInbox() {
   startComposer();
   startOutbox();
   startConversations();
+  startKeyring();
+  startKeyringList();
   refreshAmendments();
   document.onkeydown = handleKey;
 }

@@ -2,7 +2,7 @@
 
 import { SECRET_PATTERN, SECRET_PREFIX, encodeText } from './text.js';
 
-export const QUESTION_LABEL = 'secret_kind question';
+const QUESTION_LABEL = 'secret_kind question';
 
 // The node forgets these counts with the tip. The keys are digests, so that this page keeps no secret.
 const countsByDigest = new Map();
@@ -19,7 +19,13 @@ function computeChecksum(text) {
   return ~checksum >>> 0;
 }
 
-export const formatChecksum = (secret) => computeChecksum(secret).toString(16).padStart(8, '0');
+const formatChecksum = (secret) => computeChecksum(secret).toString(16).padStart(8, '0');
+
+// Returns the text of a secret file for the tip of a keyring.
+export const formatSecret = ({ secret, id, pending, status, linked_count: linkedCount = 0, last_revision: lastRevision = 0 }) => [
+  `${secret} secret_checksum ${formatChecksum(secret)} linked_count ${linkedCount} last_revision ${lastRevision}`,
+  id && `tip_id ${id}`, !pending && 'tip_status published', status === 'retracted' && 'tip_status retracted',
+].filter(Boolean).join(' ');
 
 // Returns secret, linkedCount, lastRevision, tipIDs, mayHaveCopies, isPublished, isRetracted and isForQuestion, or only error. text may be the whole content of a secret file.
 export function parseSecret(text) {

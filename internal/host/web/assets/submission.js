@@ -45,10 +45,10 @@ export async function cancelUnsentTip(secret) {
 }
 
 export class Submission {
-  constructor(text, { name, isNew, channel }, { query, secret } = {}) {
+  constructor(text, { name, isNew, channel }, { query, secret, passphrase } = {}) {
     this.body = encodeText(text);
     this.query = { channel: name, new_channel: isNew, expected_tag: channel?.tag, timeout: '0s', queue: true, ...query };
-    this.headers = { 'Idempotency-Key': crypto.randomUUID(), ...(secret && { 'Treecast-Secret': secret }) };
+    this.headers = { 'Idempotency-Key': crypto.randomUUID(), ...(secret && { 'Treecast-Secret': secret }), ...(passphrase && { 'Treecast-Passphrase': passphrase }) };
   }
 
   // Returns a receipt, or only the state failed, cancelled or unknown.

@@ -2,6 +2,7 @@
 
 import { createElement, formatCount } from './dom.js';
 import { EMOJI_LIST, EMOJI_PART_PATTERN, INVISIBLE_PATTERN } from './invisible.js';
+import { containsPassphrase } from './keyring.js';
 
 // Package invisible describes these patterns and their groups.
 const INVISIBLE_CHARACTER = new RegExp(INVISIBLE_PATTERN, 'gu');
@@ -87,5 +88,6 @@ export const SECRET_PATTERN = new RegExp(`${SECRET_PREFIX}[0-9a-fA-F]{64}`);
 // Returns why text would expose its sender, or an empty string.
 export function findDisclosure(text) {
   if (INBOX_LINK.test(text)) return 'The text has a link to this inbox, which can identify your computer. Keep only the ID after “#tip=”.';
+  if (containsPassphrase(text)) return 'The text contains your keyring’s passphrase, with which any reader could link and retract your tips.';
   return SECRET_PATTERN.test(text) ? 'The text contains a secret, with which any reader could read its replies and retract its tip.' : '';
 }
