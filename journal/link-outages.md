@@ -18,7 +18,7 @@ Let N desks each have outages at a rate r, which keep back the tips of a time T.
 - They are the share rT of all tips, and NrJ desks have recovered within J. The guess is thus right for at most rT / NrJ = **T / NJ of all tips, whatever r is**. Rare outages meet few tips, and frequent ones hide each other.
 - With J = T, that is 1 / N, as for a random guess. The desk is then at most twice as likely as another.
 - P4 also covers the retried tips alone. An outage adds only those of the 6 s before the node notices it, because later ones are refused or wait without an attempt. Beside the skipped share s, the guess stays
-  within 5% of them if J ≥ 19 × 6 s / sN. That is 14 s among 250 desks, 11 s among 1,000 and 5 s among 50,000.
+  within 2.5% of them, which is half of P4's limit, if J ≥ 39 × 6 s / sN. That is 29 s among 250 desks, 22 s among 1,000 and 10 s among 50,000.
 - Evidence adds up over a channel or a conversation. J = 7 T keeps it within the 0.19 bits that one of their tips may reveal by its desk's uptime. It is not charged.
 
 T is the outage plus those 6 s.
@@ -29,6 +29,19 @@ Someone who always disconnects after sending is not protected, but the start of 
 ## Results
 
 The upload's script passed in two runs of five tips each. Of those ten, seven met the outage and were accepted after 36 to 53 s, and the others after 10 to 13 s.
+
+In `scenarios/anonymity/link-outages.toml`, 4 of 1,000 desks at a time are cut off for 12 s. The shares are percentages, with the upper end of their 95% interval.
+
+| Run | All tips | Retried tips | Tips that waited through an outage |
+|---|---|---|---|
+| A bound of 5%, 90 s, seed 620001 | 0.2 (0.4) | 1.2 (6.7) of 81 | 1 of 8 |
+| A bound of 5%, 240 s, seed 620002 | 0.2 (0.2) | 2.5 (5.4) of 236 | 5 of 12 |
+| **A bound of 2.5%**, 310 s at twice the rate, seed 620003 | 0.2 (0.2) | 2.0 (3.4) of 614 | 9 of 25 |
+
+The first two samples decided nothing, so we halved the bound and enlarged the sample.
+
+**The last column is the price.** The deferral of hours kept it near 2%. It is high because only a few desks have just recovered, and would be 100% with one. Colluders cannot tell those tips from the others: they guessed 39,705 times
+to get these 9, and none of their 1,093 confident guesses was right. Someone who learns otherwise that a tip was sent during an outage gains more, and the outage's start has then named the desk already.
 
 ## Wrong guesses
 

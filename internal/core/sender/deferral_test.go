@@ -68,7 +68,7 @@ func TestReleaseAfterAShortOutageOfTheHostDoesNotShowWhenTheNodeReturned(t *test
 
 func TestReleaseAfterAnOutageOfTheLinkIsSpreadInProportionToIt(t *testing.T) {
 	const outageRounds, detectionRounds = 40, 6
-	f := newLongLivedFixture(t)
+	f := newRenewingFixture(t)
 	f.SetRoster(rostertest.NewNetwork(t, 1000, func(parameters *roster.Parameters, _ []roster.Member) {
 		*parameters = roster.NewDefaultParameters(1000)
 	}).Roster)
@@ -82,8 +82,8 @@ func TestReleaseAfterAnOutageOfTheLinkIsSpreadInProportionToIt(t *testing.T) {
 // The plain trees of this network skip no attempts, so a guess after the shortest outage would name too many of its retried tips.
 func TestShortOutageOfTheLinkDefersLongerIfFewTipsAreRetried(t *testing.T) {
 	const detectionRounds = 6
-	f := newLongLivedFixture(t)
-	checkUniformDelays(t, "partition", f.sampleDeferrals(outbox.Submission{Payload: tip}, outages["partition"], 5), detectionRounds*(1/roster.MaxNamedShare-1))
+	f := newRenewingFixture(t)
+	checkUniformDelays(t, "partition", f.sampleDeferrals(outbox.Submission{Payload: tip}, outages["partition"], 5), detectionRounds*(2/roster.MaxNamedShare-1))
 }
 
 func TestLongOutageOfTheLinkDefersNoLongerThanARestart(t *testing.T) {

@@ -68,7 +68,7 @@ func TestListFollowsATipUntilItsAcceptance(t *testing.T) {
 }
 
 func TestQueuedTipChangesNoTreeUntilItsDeferralEnds(t *testing.T) {
-	f := newLongLivedFixture(t)
+	f := newRenewingFixture(t)
 	f.cutLink()
 	f.assertBusySubmission(outbox.Submission{Payload: tip})
 	queued := f.submitMany(queuedTip, 1)[0]
