@@ -18,13 +18,12 @@ import (
 )
 
 const (
-	// At the fault bound, all entry relays of a stripe are faulty with probability 0.35^8 = 2e-4. Offers then spread its messages.
-	// A smaller network has one for each relaysPerEntryRelay public relays.
-	maxEntryRelayCount  = 8
-	minEntryRelayCount  = 3
-	relaysPerEntryRelay = 16
+	// At the fault bound, all 8 entry relays of a stripe are faulty with probability 0.35^8 = 2e-4. Offers then spread its messages.
+	// A small network has fewer, because their duplicates would count. A large one has more, which saves hops.
+	minEntryRelayCount, baseEntryRelayCount, maxEntryRelayCount = 3, 8, 32
+	smallEntryRelayDivisor, largeEntryRelayDivisor              = 16, 600
 	// gatherMargin is the time for a leaf to upload its copies.
-	gatherMargin = 15 * time.Millisecond
+	gatherMargin = 20 * time.Millisecond
 	// A copy is omitted if it has not left maxReleaseDelay after its round's release.
 	maxReleaseDelay = 300 * time.Millisecond
 	// maxQueuedReleaseCount bounds the messages whose copies wait for the uplink.
@@ -33,7 +32,10 @@ const (
 
 // listEntryRelays returns a public, uniform sample of the public relays. It is drawn by member index, so most roster updates keep it.
 func listEntryRelays(members *roster.Roster, stripeIndex int) (relays []roster.Index) {
-	count := min(max(members.PublicRelayCount()/relaysPerEntryRelay, minEntryRelayCount), maxEntryRelayCount)
+	count := max(
+		min(max(members.PublicRelayCount()/smallEntryRelayDivisor, minEntryRelayCount), baseEntryRelayCount),
+		min(members.PublicRelayCount()/largeEntryRelayDivisor, maxEntryRelayCount),
+	)
 	input := append(append([]byte("treecast entry relays"), members.Seed[:]...), byte(stripeIndex))
 	for drawCount := uint32(0); len(relays) < count; drawCount++ {
 		digest := sha256.Sum256(binary.BigEndian.AppendUint32(input, drawCount))

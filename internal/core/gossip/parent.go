@@ -56,7 +56,7 @@ func (gossip *Gossip) updateRoutes(now clock.Instant) {
 	for index := range gossip.stripes {
 		s := &gossip.stripes[index]
 		s.missPenalty -= s.missPenalty / missPenaltyDecayDivisor
-		s.previousCount, s.pushedCount, s.pulledCount = s.pushedCount, 0, 0
+		s.previousCount, s.pushedCount, s.pulledCount, s.missLateness = s.pushedCount, 0, 0, 0
 		gossip.selectParent(now.Local, index)
 	}
 	delay := gossip.getOriginDelay(gossip.FindNextRound(now.Network)) + gossip.deadline
@@ -101,7 +101,7 @@ func (gossip *Gossip) selectParent(now clock.Local, index int) {
 			changed.routes.subscriptions ^= 1 << index
 		}
 	}
-	s.parent, s.subscribedAt = best, now
+	s.parent, s.subscribedAt, s.missLateness = best, now, 0
 	gossip.Counters.Increment(counter.ParentChanged)
 	gossip.scheduleAnnounce(now)
 }
@@ -124,17 +124,23 @@ func (gossip *Gossip) findBestParent(index int) (best *link, bestArrival time.Du
 	return best, bestArrival
 }
 
-// addArrival takes the time from a release until the parent pushed a stripe.
-func (gossip *Gossip) addArrival(index int, arrival time.Duration) {
+// addArrival takes the time from a release until the parent pushed a stripe, and returns the change of its lateness.
+func (gossip *Gossip) addArrival(index int, arrival time.Duration) time.Duration {
 	neighbor := gossip.stripes[index].parent
 	sample := max(arrival-neighbor.getPromisedArrival(index)-latenessTolerance, 0)
-	neighbor.routes.lateness += (sample - neighbor.routes.lateness) / time.Duration(len(gossip.stripes))
+	change := (sample - neighbor.routes.lateness) / time.Duration(len(gossip.stripes))
+	neighbor.routes.lateness += change
+	return change
 }
 
 // recordPush times the first message that the parent has pushed in each round.
 func (gossip *Gossip) recordPush(now clock.Local, index int, origin clock.Local) {
 	s := &gossip.stripes[index]
 	if s.pushedCount++; origin > s.subscribedAt && origin > s.measuredAt {
+		if s.missLateness > 0 && now.Sub(origin) > gossip.deadline {
+			s.parent.routes.lateness, s.missPenalty = max(s.parent.routes.lateness-s.missLateness, 0), max(s.missPenalty-missPenaltyStep, 0)
+		}
+		s.missLateness = 0
 		s.measuredAt, s.missPenalty = now, s.missPenalty/missPenaltyDivisor
 		gossip.addArrival(index, now.Sub(origin))
 	}
@@ -148,6 +154,6 @@ func (gossip *Gossip) recordPull(now clock.Local, index int) {
 		return
 	}
 	gossip.Counters.Increment(counter.PushMissed)
-	gossip.addArrival(index, missArrival)
+	s.missLateness = gossip.addArrival(index, missArrival)
 	gossip.missedAt, s.missPenalty = now, min(s.missPenalty+missPenaltyStep, maxDeadline)
 }

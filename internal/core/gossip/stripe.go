@@ -51,6 +51,8 @@ type stripe struct {
 	weight   uint8
 	// arrival is the expected time from a release to the stripe's arrival, or noRoute. The first child is served from departure on.
 	arrival, departure, missPenalty time.Duration
+	// missLateness is what the latest miss has added to the parent's lateness. A push of that round takes it back.
+	missLateness time.Duration
 	// allowance is a token bucket of the messages that the stripe takes, so that one parent cannot use up the node's intake.
 	allowance float64
 	// The parent has pushed pushedCount messages since the last updateRoutes, and previousCount before it. pulledCount were requested.
