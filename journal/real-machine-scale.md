@@ -1,6 +1,6 @@
 # 50,000 nodes on real machines
 
-`docs/scale.md` has the hardware, the commands and the final figures. All runs here are single runs.
+[A later table](where-the-time-goes.md) has the hardware and the final figures. All runs here are single runs.
 
 ## Making the lab fit
 

@@ -4,11 +4,62 @@
 every node has its share of a core and packets cross a network? How many nodes fit on a core, what does a tip wait for, which desks are last, and which part of a node grows with the network?
 A small network first checks the method. The largest run of this series only has to show the bottleneck.
 
+**Answer.** 8,000 nodes at 8 per core deliver in 3.5 s at the median and 7.7 s at p99. They mostly wait for the timetable, and the p99 is the 1.6% of the tips that need a retry.
+At 16 per core, which 32,000 nodes need, the hosts are overloaded. A node and its packets in the tunnel would have to cost about half of today's.
+
 ## Method
 
 The hosts are virtual machines with AMD EPYC cores, round trips of 2 to 3 ms and an MTU of 60,000. Their traffic crosses tunnels that use their own cores, and their speeds differ. The monitor has a host of its own.
 The scenario is `scenarios/hosts/scale-steady.toml`: 45 s of 200 tips a second with 4,096 bytes, while 20% of the desks drop everything and 10% are offline. Each row is one run, and every delivery was compared byte for byte.
 The hosts' figures are means from 5 to 40 s, from `/proc`. From the second build on, the nodes had a lower priority than the tunnel, as they would beside a network card's driver. That change was not measured by itself.
+
+## The table
+
+Both runs are at 2ae09f46, on the same 250 hosts with 4 cores. The first has the default parameters. The second has the cheapest setting of the small runs below, with 8 stripes and uplinks of 200 Mbit/s.
+Times are seconds since the submission, for the tips whose senders kept running.
+
+| | Limit | 8,000 nodes: typical tip | 90% of the tips | 99% | Last tip | 16,000 nodes: typical tip | 90% |
+|---|---|---|---|---|---|---|---|
+| Stored, with the receipt | 0.003 | 0.01 | 0.08 | 0.48 | 6.8 | 0.08 | 0.83 |
+| Through the tree, at its first desk | 0.025 | 2.53 | 2.96 | 6.69 | 12.2 | 7.7 | 30.3 |
+| At half of the desks | 0.04 | 3.08 | 3.50 | 7.26 | 12.6 | 10.3 | 32.5 |
+| At 90% of the desks | 0.04 | 3.22 | 3.65 | 7.39 | 12.7 | 11.2 | 33.4 |
+| **At 99% of the desks** | **0.045** | **3.53** | **3.98** | **7.69** | **12.8** | **16.8** | **38.4** |
+| At the last desk | 0.045 | 4.46 | 5.64 | 8.54 | 13.0 | Unfinished | Unfinished |
+| The long tail, from 90% to the last desk | | 1.23 | 2.21 | 3.14 | 3.7 | | |
+| Accepted | 0.06 | 6.08 | 6.76 | 10.4 | 11 unfinished | 15.3 | 37.3 |
+| **A host's cores, %** | | | | | | | |
+| Computing, in user space | | 18 | | | | 28 | |
+| In the kernel, for sockets, files and scheduling | | 29 | | | | 41 | |
+| Idle while a disk write is pending | | 3 | | | | 2 | |
+| Taken by the hypervisor | | 11 | | | | 14 | |
+| Idle, awaiting timers and packets | | 39 | | | | 15 | |
+| Of the first two, the tunnel and the kernel's threads | | 24 | | | | 34 | |
+| **An honest node** | | | | | | | |
+| On a core, % | 1.0 | 3.6 | | | | 2.7, at 128 tips/s | |
+| Its threads' wait for a core, per second | 0 | 0.25 s | | | | 1.13 s | |
+| Packets received per second | | 196 | | | | 168 | |
+| Cells that arrived late, and that missed their slot before leaving, % | 0 | 0.6 and 0.8 | | | | 5.6 and 4.3 | |
+
+**The limit** is [the earlier calculation](where-the-time-goes.md#the-table) for these paths, and a minimal program's CPU time. On Internet paths, this level of anonymity needs [1.4 s](time-of-one-round-trees.md), and the timetable is made for those.
+
+**8,000 nodes** lost and refused nothing in 51 million deliveries.
+
+- The typical tip waits 2.5 s for the timetable, and then spends 1.0 s in gossip.
+- 144 of 8,961 tips were released after 6 s or more, which is a retry. Hop success was 0.974 to 0.992, but the slots were never extended, which needs delays beyond the guard at about a third of the relays.
+- The hosts of the last desks were slow. Three of the 250 had the last desk of 52% of the tips, and the hypervisor took 50 to 53% of their cores.
+- The monitor's host had 8 cores, and its node used 4 of them throughout. We did not profile it. A new network's first tokens take half of the monitor's cores.
+
+**16,000 nodes** lost, repeated and changed nothing, but **failed the checks of P1 and P5**. They refused 0.9%, from 35 s on, and 163 tips were still pending 40 s after the load.
+25,553 of 98 million deliveries were over 30 s late. One host had the last desk of 91% of the tips. It was 5% idle from 10 s on, and its nodes delivered about 90 tips a second until the end.
+Stripes that were staggered over the round did not keep the cells on time. That change has no run of its own.
+
+## What stands in the way
+
+- **4 s at 8 per core** needs under 1% of retries, so slots that follow the slowest fifth of the hosts, or the exclusion of those hosts.
+- **16 per core** leaves 6.3% of a core for each member. At 8 per core, a member takes 5.8% with its share of the tunnel and the reader, and the hypervisor another 1.4%. That is 58% of the cores, at which 1.4% of the cells already miss a slot.
+  A node receives 63 datagrams and 84 frames a second, and about 50 acknowledgments of TCP. Fewer stripes, checkpoints, offers and probes would each remove 10 to 25 of those.
+- **Refusals come too late** to keep such hosts from a backlog, and [the hosts' share](saturated-hosts.md) needs half of the relays to be saturated.
 
 ## How many nodes fit on a core
 

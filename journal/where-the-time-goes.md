@@ -80,3 +80,16 @@ That is [an open bug](bugs/late-cells-stall-trees.md).
 The typical tip's 6.8 s of timetable exceed the target of 5 s by themselves. Single tips travel in windows because [an attacker named 13 to 57% of linked series without them](bugs/fake-load-links-single-tips.md).
 A gain must therefore come from how the nodes coordinate: fewer rounds per window, shorter slots, or a retry that does not await the whole of the failed window. Each of those changes what colluders learn or how many cells are late.
 For the p99, a window must also fail for under 1% of the tips, which needs a hop success of about 0.99. None of that has been tried here.
+
+## 5,000 nodes over slow paths, before the windows
+
+`scenarios/hosts/scale-faults.toml` ran on 250 hosts with 4 cores, or 6 for those with a directory. Paths had round
+trips of 80 ms, 0.5% loss and an MTU of 1,500. The checker found no violation.
+
+| Phase | p50 | p99 | Acceptance: p50 | Refused |
+|---|---|---|---|---|
+| No further fault, the first 45 s | 4.3 s | 10.4 s | 7.4 s | 0 |
+| The next 45 s | 4.6 s | 11.1 s | 7.4 s | 0.01% |
+| The leading directory's host loses power for 15 s | 4.6 s | 18.4 s | 7.7 s | 0.08% |
+| A tenth of the hosts are lost, which exceeds `fault_bound` | 8.2 s | 50.0 s | 11.2 s | 0 |
+| Another tenth is cut off for 25 s | 17.7 s | 47.5 s | 20.6 s | 8.8% |
