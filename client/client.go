@@ -1,4 +1,4 @@
-// Package client calls the HTTP API of a local Treecast node.
+// Package client calls the HTTP API of a Treecast node.
 package client
 
 import (

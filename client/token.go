@@ -39,6 +39,8 @@ type NamedToken struct {
 	CreatedAt time.Time `json:"created_at"`
 	// Person, or else Name, says which tokens share their counts of new matches and follow the same watches.
 	Person string `json:"person,omitempty"`
+	// IsDevice: the token is from a pairing. The HTTPS listener accepts no other.
+	IsDevice bool `json:"device,omitempty"`
 	// Token is the secret. Only CreateToken returns it, because the node does not store it.
 	Token string `json:"token,omitempty"`
 }

@@ -133,6 +133,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [The search index](search-index.md)
 - [What a sender is told](submission-answers.md)
 - [Safe defaults: consent, uptime and withdrawn text](safe-defaults.md)
+- [Paired devices and counts per person](paired-devices.md)
 - [The web inbox and the reading paths](web-inbox.md)
 - [Forwarding to a webhook](webhook-forwarding.md)
 - [Forwarding at the peak rate, chat templates and notifications](chat-and-notifications.md)

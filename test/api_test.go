@@ -210,6 +210,9 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 	for _, requestLine := range []string{"GET /v1/tokens", "DELETE /v1/token-channels", "DELETE /v1/tokens/a"} {
 		api.checkResponse(ctx, requestLine, "", 200)
 	}
+	api.checkResponse(ctx, "POST /v1/pairing-codes?name=a", "", 400)
+	api.checkResponse(ctx, "POST /v1/devices", "", 401)
+	api.checkResponse(ctx, "DELETE /v1/devices", "", 400)
 	var code client.Credential
 	checkNoError(t, json.Unmarshal(api.checkResponse(ctx, "POST /v1/login-codes", "", 201), &code))
 	api.token = code.Token

@@ -63,14 +63,14 @@ type browser struct {
 
 // startBrowser returns a browser that resolves no host name except rebound.test,
 // which leads to 127.0.0.1.
-func startBrowser(ctx context.Context, t testing.TB) *browser {
+func startBrowser(ctx context.Context, t testing.TB, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	tab := &browser{t: t, profileDirectory: t.TempDir()}
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(findBrowser(t)), chromedp.UserDataDir(tab.profileDirectory), chromedp.WindowSize(1200, 860), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP rebound.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, stopAllocator := chromedp.NewExecAllocator(context.WithoutCancel(ctx), options...)
+	ctx, stopAllocator := chromedp.NewExecAllocator(context.WithoutCancel(ctx), append(options, extraOptions...)...)
 	t.Cleanup(stopAllocator)
 	tab.ctx, _ = chromedp.NewContext(ctx)
 	tab.quit = sync.OnceFunc(func() { _ = chromedp.Cancel(tab.ctx) })

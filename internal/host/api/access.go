@@ -42,14 +42,19 @@ func checkRequestSource(request *http.Request) error {
 	if address, _ := netip.ParseAddr(hostName); !address.IsLoopback() && !strings.EqualFold(hostName, "localhost") {
 		return newError(client.CodeForbidden, "the Host header is %.100q; expected a loopback IP address or localhost", request.Host)
 	}
-	origin, site := request.Header.Get("Origin"), request.Header.Get("Sec-Fetch-Site")
-	if origin == opaqueOrigin && request.URL.Path == envelope.Path {
+	if request.Header.Get("Origin") == opaqueOrigin && request.URL.Path == envelope.Path {
 		return nil // The envelope authenticates its sender.
 	}
-	if origin != "" && origin != "http://"+request.Host || site != "" && site != "same-origin" && site != "none" {
+	if isForeignRequest(request, "http://"+request.Host) {
 		return newError(client.CodeForbidden, "the request comes from a web page; only the page that \"treecast inbox\" writes may use the API")
 	}
 	return nil
+}
+
+// isForeignRequest reports whether a browser has sent request for a page of another origin than ownOrigin.
+func isForeignRequest(request *http.Request, ownOrigin string) bool {
+	origin, site := request.Header.Get("Origin"), request.Header.Get("Sec-Fetch-Site")
+	return origin != "" && origin != ownOrigin || site != "" && site != "same-origin" && site != "none"
 }
 
 func getBearerToken(request *http.Request) string {

@@ -49,6 +49,9 @@ type handler struct {
 	replays envelope.ReplayFilter
 	batches batchCache
 	watches *watchTable
+
+	deviceSite DeviceSite
+	pairings   pairingTable
 }
 
 // route is one endpoint. serve returns an error only if it has written nothing.
@@ -107,6 +110,9 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodPost, tokensPath, accessAPIToken, []string{"name", "scope", "person"}, handler.serveTokenCreation},
 		{http.MethodDelete, tokenPathPrefix + "{name}", accessAPIToken, nil, handler.serveTokenRevocation},
 		{http.MethodDelete, "/v1/token-channels", accessAPIToken, nil, handler.serveTokenChannelClosure},
+		{http.MethodPost, "/v1/pairing-codes", accessAPIToken, []string{"name", "scope", "person"}, handler.servePairingCode},
+		{http.MethodPost, PairingPath, accessPublic, nil, handler.servePairing},
+		{http.MethodDelete, PairingPath, accessAnyToken, nil, handler.serveUnpairing},
 		{http.MethodPost, "/v1/login-codes", accessLogin, nil, handler.serveLoginCode},
 		{http.MethodPost, "/v1/sessions", accessPublic, nil, handler.auth.serveSession},
 		{http.MethodPost, envelope.Path, accessPublic, []string{envelope.SessionParameter}, handler.serveEnvelope},
@@ -130,20 +136,24 @@ func (handler *handler) findRoute(method, path string) (found route, allowedMeth
 }
 
 func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	handler.serveRequest(writer, request, checkRequestSource)
+}
+
+// serveRequest applies checkRequest, which has the rules of the listener, before those of the route.
+func (handler *handler) serveRequest(writer http.ResponseWriter, request *http.Request, checkRequest func(*http.Request) error) {
 	maps.Copy(writer.Header(), securityHeaders)
 	if request.ContentLength != 0 {
 		// The server lifts this deadline at the end of the body.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout))
 	}
-	if err := handler.dispatchRequest(writer, request); err != nil {
+	if err := checkRequest(request); err != nil {
+		writeError(writer, err)
+	} else if err := handler.dispatchRequest(writer, request); err != nil {
 		writeError(writer, err)
 	}
 }
 
 func (handler *handler) dispatchRequest(writer http.ResponseWriter, request *http.Request) error {
-	if err := checkRequestSource(request); err != nil {
-		return err
-	}
 	endpoint, allowedMethods := handler.findRoute(request.Method, request.URL.Path)
 	if endpoint.access != accessPublic {
 		authorized, err := handler.auth.authorizeRequest(request, endpoint.access)
@@ -197,7 +207,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 
 type responseBody interface {
 	client.Outbox | client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
-		client.ExclusionList | client.KeyringPage | client.NewKeyring |
+		client.ExclusionList | client.KeyringPage | client.NewKeyring | client.Pairing |
 		client.NamedToken | client.TokenList | client.ReplyList | client.Annotation | *client.Error | struct{}
 }
 

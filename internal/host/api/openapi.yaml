@@ -527,6 +527,52 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pairing-codes:
+    post:
+      operationId: createPairingCode
+      summary: Create a link with which one device gets a named token within 5 minutes
+      description: Needs the api_token itself, and https_address. It ends an unused link for the same name.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}, description: The name of the device's token.}
+        - {name: scope, in: query, explode: false, schema: {$ref: "#/components/schemas/Scopes"}, description: "By default read, and never metrics."}
+        - {name: person, in: query, schema: {type: string}, description: As for a named token.}
+      responses:
+        "201":
+          description: The link has the code after "#pair=".
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [link, expires_at]
+                properties:
+                  link: {type: string}
+                  expires_at: {type: string, format: date-time}
+                  certificate:
+                    type: object
+                    description: The fingerprints of a generated certificate.
+                    properties: {server_sha256: {$ref: "#/components/schemas/Digest"}, authority_sha256: {$ref: "#/components/schemas/Digest"}}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices:
+    post:
+      operationId: pairDevice
+      summary: Exchange a pairing code, as the bearer token, for a device's token
+      description: A second use of the code is refused, and revokes the device.
+      security:
+        - loginCode: []
+      responses:
+        "201":
+          description: The token, with the only copy of its secret.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NamedToken"}}}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: unpairDevice
+      summary: Revoke the caller's own token, which must be a device's
+      responses:
+        "200": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/login-codes:
     post:
       operationId: createLoginCode
@@ -651,6 +697,7 @@ components:
         scopes: {$ref: "#/components/schemas/Scopes"}
         created_at: {type: string, format: date-time}
         person: {type: string}
+        device: {type: boolean, description: Present if the token is from a pairing. The HTTPS listener accepts no other.}
         token: {type: string, description: The secret. Only its creation returns it.}
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
     Error:

@@ -30,7 +30,10 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 	if reader.token != nil {
 		converted.PendingCount, converted.Scopes = 0, reader.token.Scopes
 	}
-	if !reader.hasScope(client.ScopeSend) {
+	if reader.isDevice() {
+		restrictStatus(&converted)
+	}
+	if reader.isDevice() || !reader.hasScope(client.ScopeSend) {
 		converted.Warnings = slices.DeleteFunc(converted.Warnings, func(warning client.Warning) bool { return strings.HasPrefix(warning.Code, "broadcast_") })
 	}
 	writeJSON(writer, http.StatusOK, converted)

@@ -79,7 +79,12 @@ func (handler *handler) serveTokenList(writer http.ResponseWriter, _ *http.Reque
 func (handler *handler) serveTokenRevocation(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 	handler.auth.tokens.writeMutex.Lock()
 	defer handler.auth.tokens.writeMutex.Unlock()
-	err := handler.revokeTokenLocked(request.Context(), strings.TrimPrefix(request.URL.Path, tokenPathPrefix))
+	name := strings.TrimPrefix(request.URL.Path, tokenPathPrefix)
+	hadCode := handler.pairings.removeUnusedCode(name)
+	err := handler.revokeTokenLocked(request.Context(), name)
+	if hadCode && client.GetErrorCode(err) == client.CodeNotFound {
+		err = nil
+	}
 	if err == nil {
 		writeJSON(writer, http.StatusOK, struct{}{})
 	}

@@ -44,7 +44,7 @@ func TestEachScopeAllowsOnlyItsRoutes(t *testing.T) {
 				continue
 			}
 			request, expectedStatus := endpoint.method+" "+endpoint.path, http.StatusForbidden
-			if endpoint.path == "/openapi.yaml" || slices.ContainsFunc(allowedPrefixes, func(prefix string) bool { return strings.HasPrefix(request, prefix) }) {
+			if endpoint.path == "/openapi.yaml" || endpoint.path == PairingPath || slices.ContainsFunc(allowedPrefixes, func(prefix string) bool { return strings.HasPrefix(request, prefix) }) {
 				expectedStatus = http.StatusBadRequest // The query is checked after the authorization.
 			}
 			desk.checkAccess(t, scope, request+"?unknown=1", token, expectedStatus)

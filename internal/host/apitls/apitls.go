@@ -12,11 +12,15 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
+	"slices"
 	"time"
 )
 
 // ErrWrongKey means that the server's key does not derive from the client's token.
 var ErrWrongKey = errors.New("the listener is not the node that this token is for")
+
+// pinnedProtocol is offered in ALPN, and never selected. It asks the HTTPS listener for the derived key in place of the browsers' certificate.
+const pinnedProtocol = "treecast-pinned"
 
 func deriveKey(token string) ed25519.PrivateKey {
 	seed, _ := hkdf.Key(sha256.New, []byte(token), nil, "treecast api tls", ed25519.SeedSize) // The size is a valid constant.
@@ -28,6 +32,7 @@ func NewClientConfig(token string) *tls.Config {
 	pinnedKey := getPinnedKey(token)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
+		NextProtos: []string{pinnedProtocol, "http/1.1"},
 		// The pinned key replaces the checks of chain, name and validity period.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -36,6 +41,17 @@ func NewClientConfig(token string) *tls.Config {
 			}
 			return nil
 		},
+	}
+}
+
+// NewConfigSelector returns a tls.Config.GetConfigForClient that presents the key of token only to a client with NewClientConfig.
+func NewConfigSelector(token string) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	pinned := newServerConfig(token)
+	return func(hello *tls.ClientHelloInfo) (selected *tls.Config, _ error) {
+		if slices.Contains(hello.SupportedProtos, pinnedProtocol) {
+			selected = pinned
+		}
+		return selected, nil
 	}
 }
 

@@ -45,12 +45,14 @@ const (
 	addressVariable = "TREECAST_API_ADDRESS"
 )
 
-// loadClientSettings returns at least APIAddress and APIToken. With both variables set, it reads no file.
+// loadClientSettings returns at least APIToken and the source of APIURL. With both variables set, it reads no file.
 func (flag ConfigFlag) loadClientSettings() (settings config.Node, err error) {
 	token, hasToken := os.LookupEnv(tokenVariable)
 	address, hasAddress := os.LookupEnv(addressVariable)
 	if !hasToken || !hasAddress {
-		if settings, err = flag.loadSettings(); err != nil && hasToken {
+		if remote, remoteErr := config.LoadRemote(flag.Config); remoteErr == nil && !hasAddress {
+			settings.RemoteURL, settings.APIToken = remote.DeskURL, remote.Token
+		} else if settings, err = flag.loadSettings(); err != nil && hasToken {
 			return settings, fmt.Errorf("%s is not set, and the configuration cannot be read: %w", addressVariable, err)
 		} else if err != nil {
 			return settings, err

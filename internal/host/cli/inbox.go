@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -28,6 +29,9 @@ func (command *inboxCommand) Run() error {
 	settings, err := command.loadClientSettings()
 	if err != nil {
 		return err
+	}
+	if settings.RemoteURL != "" {
+		return errors.New(`this computer uses another desk; run "treecast device pair" there for this browser, and open the link`)
 	}
 	nodeClient := client.New(settings.APIURL(), settings.APIToken)
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)

@@ -31,6 +31,11 @@ type document struct {
 	PortMappingGateway   string  `toml:"port_mapping_gateway,omitempty"`
 	APIAddress           string  `toml:"api_address"`
 	APIToken             string  `toml:"api_token"`
+	HTTPSAddress         string  `toml:"https_address,omitempty"`
+	HTTPSURL             string  `toml:"https_url,omitempty"`
+	HTTPSCertificateFile string  `toml:"https_certificate_file,omitempty"`
+	HTTPSKeyFile         string  `toml:"https_key_file,omitempty"`
+	IsHTTPSBehindProxy   bool    `toml:"https_behind_proxy,omitempty"`
 	RetentionAge         string  `toml:"retention_age"`
 	RetentionSize        string  `toml:"retention_size"`
 	KeptSize             string  `toml:"kept_size,omitempty"`
@@ -70,8 +75,8 @@ func (node Node) ResolvePaths(path string) (Node, error) {
 	if err != nil {
 		return Node{}, fmt.Errorf("resolve the directory of %s: %w", path, err)
 	}
-	for _, setting := range []*string{&node.DataDir, &node.KeyFile, &node.RosterFile} {
-		if !filepath.IsAbs(*setting) {
+	for _, setting := range []*string{&node.DataDir, &node.KeyFile, &node.RosterFile, &node.HTTPS.CertificateFile, &node.HTTPS.KeyFile} {
+		if *setting != "" && !filepath.IsAbs(*setting) {
 			*setting = filepath.Join(directory, *setting)
 		}
 	}
@@ -121,6 +126,10 @@ func newDocument(node Node) document {
 		DownloadBudget:       node.DownloadMbitsPerSecond,
 		LogLevel:             strings.ToLower(node.LogLevel.String()),
 	}
+	if https := node.HTTPS; https.Address.IsValid() {
+		encoded.HTTPSAddress, encoded.HTTPSURL, encoded.IsHTTPSBehindProxy = https.Address.String(), https.URL, https.IsBehindProxy
+		encoded.HTTPSCertificateFile, encoded.HTTPSKeyFile = https.CertificateFile, https.KeyFile
+	}
 	if node.BackfillMonthlyBytes != 0 {
 		encoded.BackfillMonthlySize = formatSize(node.BackfillMonthlyBytes)
 	}
@@ -145,6 +154,7 @@ func (decoded document) toNode() (Node, error) {
 		JoinAddress: decoded.JoinAddress, JoinMinSerial: decoded.JoinMinSerial, ShowsCanaries: decoded.ShowsCanaries,
 		JoinRelay: decoded.JoinRelay, JoinPort: decoded.JoinPort,
 		APIToken: decoded.APIToken, UploadMbitsPerSecond: decoded.UploadMbitsPerSecond, DownloadMbitsPerSecond: decoded.DownloadBudget,
+		HTTPS: HTTPS{URL: decoded.HTTPSURL, CertificateFile: decoded.HTTPSCertificateFile, KeyFile: decoded.HTTPSKeyFile, IsBehindProxy: decoded.IsHTTPSBehindProxy},
 	}
 	const addressExample = `an IP address and port such as "127.0.0.1:7400"`
 	err := errors.Join(
@@ -152,6 +162,7 @@ func (decoded document) toNode() (Node, error) {
 		parseSetting(&node.ListenAddress, "listen_address", decoded.ListenAddress, parseOptionalAddress, addressExample),
 		parseSetting(&node.PortMappingGateway, "port_mapping_gateway", decoded.PortMappingGateway, parseOptionalIP, `an IP address such as "192.168.1.1"`),
 		parseSetting(&node.APIAddress, "api_address", decoded.APIAddress, parseOptionalAddress, addressExample),
+		parseSetting(&node.HTTPS.Address, "https_address", decoded.HTTPSAddress, parseOptionalAddress, addressExample),
 		parseSetting(&node.RetentionAge, "retention_age", decoded.RetentionAge, time.ParseDuration, `a duration such as "24h"`),
 		parseSetting(&node.RetentionBytes, "retention_size", decoded.RetentionSize, ParseSize, `a whole number and a unit, such as "4GiB" or "500MB"`),
 		parseSetting(&node.KeptBytes, "kept_size", decoded.KeptSize, parseOptionalSize, `a whole number and a unit, such as "128MiB"`),

@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -65,6 +66,10 @@ type Node struct {
 	// APIToken authorizes API requests. It keeps other users of the host, and web
 	// pages in a local browser, from sending or reading.
 	APIToken string
+	// HTTPS is the listener for paired devices.
+	HTTPS HTTPS
+	// RemoteURL replaces APIAddress in the settings of a command whose file is a Remote. No node has it.
+	RemoteURL string
 	// RetentionAge and RetentionBytes bound the inbox log; the first one reached
 	// applies. A longer log lets readers and neighbors be away for longer, and
 	// needs broadcast rate * payload size of disk: 2.7 GiB per hour at 200/s of 4 KiB.
@@ -99,7 +104,7 @@ func NewDefaultNode() Node {
 }
 
 // APIURL returns the base URL of the node's HTTP API.
-func (node Node) APIURL() string { return "http://" + node.APIAddress.String() }
+func (node Node) APIURL() string { return cmp.Or(node.RemoteURL, "http://"+node.APIAddress.String()) }
 
 // Validate checks that every required setting is present and within its limits.
 // Errors name the keys of the configuration file.
@@ -119,10 +124,13 @@ func (node Node) Validate() error {
 			return fmt.Errorf("required key %s is missing or empty", required.key)
 		}
 	}
+	if err := node.HTTPS.validate(); err != nil {
+		return err
+	}
 	isOutsideVisibleASCII := func(character rune) bool { return character <= ' ' || character > '~' }
 	switch {
 	case !node.APIAddress.Addr().IsLoopback():
-		return fmt.Errorf("api_address is %s; expected a loopback address such as 127.0.0.1:%d, because the API is not encrypted",
+		return fmt.Errorf("api_address is %s; expected a loopback address such as 127.0.0.1:%d, because the API is not encrypted; other computers use https_address",
 			node.APIAddress, node.APIAddress.Port())
 	case node.APIAddress.Port() == 0:
 		return errors.New("api_address has port 0; clients need a fixed port")

@@ -106,6 +106,11 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 		return fmt.Errorf("bind the API address: %w", err)
 	}
 	defer func() { _ = daemon.apiListener.Close() }()
+	closeDeviceSocket, err := daemon.listenForDevices(ctx, config.HTTPS)
+	if err != nil {
+		return err
+	}
+	defer closeDeviceSocket()
 
 	daemon.store, err = store.Open(config.DataDir, inboxlog.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
@@ -198,6 +203,7 @@ type daemon struct {
 	rotator          *keyRotator
 	diagnoser        *diagnosis.Diagnoser
 	apiListener      net.Listener
+	devices          deviceListener
 	apiToken         string
 	drain            *Drain
 	sessionDirectory string
@@ -251,8 +257,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	defer stopHeaderWriter() // after the erasure, which must not wait for it
 	defer startWorker(func(ctx context.Context) { daemon.uptimeFile.run(ctx, backend.getCoreStatus) })()
 	defer startWorker(daemon.conversationLog.Follow)()
-	handler := api.NewHandler(daemon.apiToken, daemon.sessionDirectory, backend, daemon.apiLog)
-	stopAPIServer := startAPIServer(daemon.apiListener, daemon.apiToken, handler, daemon.logger, fail)
+	stopAPIServer := daemon.startAPIServers(backend, fail)
 
 	select {
 	case <-ctx.Done():

@@ -31,19 +31,23 @@ func limitSendBuffer(connection net.Conn, state http.ConnState) {
 // startAPIServer serves handler on listener, and calls fail if that ends by
 // itself. stop ends every request's context and waits for the responses.
 func startAPIServer(listener net.Listener, token string, handler http.Handler, logger *slog.Logger, fail func(error)) (stop func()) {
-	requestCtx, cancelRequests := context.WithCancelCause(context.Background())
 	server := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
-		BaseContext:       func(net.Listener) context.Context { return requestCtx },
 		ConnState:         limitSendBuffer,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+	return startHTTPServer(server, apitls.NewListener(listener, token), fail)
+}
+
+func startHTTPServer(server *http.Server, listener net.Listener, fail func(error)) (stop func()) {
+	requestCtx, cancelRequests := context.WithCancelCause(context.Background())
+	server.BaseContext = func(net.Listener) context.Context { return requestCtx }
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := server.Serve(apitls.NewListener(listener, token)); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			fail(fmt.Errorf("serve the API: %w", err))
 		}
 	}()

@@ -1,5 +1,5 @@
-// Package web holds the inbox page, which a desk's browser gets from a private file. No node serves it, because a browser
-// cannot tell the node from another program at its port. The files in assets need no build step, and use only the HTTP API.
+// Package web holds the inbox page, which a desk's browser gets from a private file. The loopback API does not serve it, because a browser
+// cannot tell the node from another program at that port. The HTTPS listener does. The files in assets need no build step, and use only the HTTP API.
 package web
 
 import (
@@ -27,6 +27,8 @@ var contentTypeByExtension = map[string]string{
 	".css":  "text/css; charset=utf-8",
 	".js":   "text/javascript; charset=utf-8",
 	".svg":  "image/svg+xml",
+
+	".webmanifest": "application/manifest+json",
 }
 
 // readAsset returns the file at urlPath, which is patternPath or "/assets/NAME" for a file in assets.
@@ -36,6 +38,6 @@ func readAsset(urlPath string) (content []byte, contentType string) {
 		module := fmt.Appendf(nil, "export const [INVISIBLE_PATTERN, EMOJI_PART_PATTERN, EMOJI_LIST] = %s;\n", literal)
 		return module, contentTypeByExtension[".js"]
 	}
-	content, _ = assets.ReadFile(strings.TrimPrefix(urlPath, "/")) // The file is embedded.
+	content, _ = assets.ReadFile(strings.TrimPrefix(urlPath, "/")) // It is nil if there is no such file.
 	return content, contentTypeByExtension[path.Ext(urlPath)]
 }

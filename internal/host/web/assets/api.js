@@ -1,6 +1,7 @@
 // Calls the node's HTTP API.
 
 import { sealRequest } from './envelope.js';
+import { fetchDirectly, isServed } from './served.js';
 
 const REQUEST_TIMEOUT_MS = 10_000;
 const RETRY_INTERVAL_MS = 1000;
@@ -10,8 +11,8 @@ const POLL_LIMIT = 500;
 const WAITING_CODES = ['busy', 'revoked'];
 
 // "treecast inbox" has written apiUrl and session into the page's file.
-const standalone = { ...document.getElementById('standalone').dataset };
-document.getElementById('standalone').remove();
+const standalone = { ...document.getElementById('standalone')?.dataset };
+document.getElementById('standalone')?.remove();
 
 // The browser would list each request's address, with the IDs of sent tips and the names of channels.
 performance.setResourceTimingBufferSize(0);
@@ -53,6 +54,7 @@ export async function fetchJSON(method, path, { query = {}, headers, body, timeo
   const timer = setTimeout(() => controller.abort(new Error('Treecast did not answer')), timeoutMs);
   try {
     const target = `${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
+    if (isServed) return getResult(await fetchDirectly({ method, target, headers, body }, signal));
     const request = await sealRequest(standalone.session, { method, target, headers, body });
     if (!request) throw new APIError({ error: 'invalid_request', message: 'the name or the search is too long' });
     const response = await fetch(standalone.apiUrl + request.url, { ...request.options, signal, cache: 'no-store', redirect: 'manual' });

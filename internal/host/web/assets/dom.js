@@ -42,5 +42,5 @@ export const showNotice = (text) => showText(getElement('action-notice'), text);
 // Selects "feed" or "sidebar". A narrow window shows only one of them.
 export function showPane(name) {
   document.body.dataset.pane = name;
-  getElement('switch-pane').textContent = name === 'feed' ? 'Send a tip' : 'Read tips';
+  getElement('switch-pane').textContent = name === 'feed' ? document.body.dataset.sidebarLabel ?? 'Send a tip' : 'Read tips';
 }

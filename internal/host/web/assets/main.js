@@ -12,6 +12,8 @@ import { startKeyring } from './keyring.js';
 import { startKeyringList } from './keyringlist.js';
 import { startMutes } from './mute.js';
 import { refreshOutbox, startOutbox } from './outbox.js';
+import { renderScopes, waitForPairing } from './pairing.js';
+import { eraseDeviceData, isServed } from './served.js';
 import { startWatches } from './watches.js';
 
 const STATUS_INTERVAL_MS = 2000;
@@ -47,6 +49,7 @@ function handleKey(event) {
 
 // Leaves the rest of the page in place, so that a draft can still be copied.
 function showSignedOut(reason) {
+  if (isServed) eraseDeviceData();
   showText(getElement('health'), 'Signed out');
   getElement('health').className = '';
   showText(getElement('signed-out-reason'), reason);
@@ -75,6 +78,7 @@ function startInbox() {
 }
 
 async function runPage() {
+  await waitForPairing();
   for (let isStarted = false; ; await sleep(STATUS_INTERVAL_MS)) {
     let status;
     try {
@@ -85,6 +89,7 @@ async function runPage() {
     if (!isStarted) startInbox();
     isStarted = true;
     renderHealth(status);
+    renderScopes(status);
     renderBackfill(status);
     applyCatchUp(status);
     if (!document.hidden) await Promise.all([refreshChannels(), refreshOutbox()]);

@@ -5,6 +5,7 @@ import { fetchJSON } from './api.js';
 import { accessStorage, formatCount, getElement, showText } from './dom.js';
 import { createGroup, joinGroup } from './groups.js';
 import { isEntryMuted } from './mute.js';
+import { showWorkerNotification } from './served.js';
 import { decodePayload, revealText } from './text.js';
 
 const STORAGE_KEY = 'notifications';
@@ -31,10 +32,10 @@ const isAttended = () => !document.hidden && document.hasFocus();
 // Chromium never gives this permission to a file, even if the user allows it.
 const isPermitted = () => globalThis.Notification?.permission === 'granted';
 
-// Returns undefined if the browser shows none. A phone's needs a service worker.
+// Returns undefined if the browser shows none.
 function createNotification(title, options) {
   try {
-    return isPermitted() ? new Notification(title, options) : undefined;
+    return isPermitted() ? showWorkerNotification(title, options) ?? new Notification(title, options) : undefined;
   } catch {
     return undefined;
   }

@@ -1,0 +1,30 @@
+# Paired devices and counts per person
+
+## The problem
+
+In a study of d30afc45, a phone could not reach a desk at all, and another computer only through SSH with the full-access token. One journalist's
+`watch seen` took a colleague's count from 3,928 to 3. A part-time station missed two thirds of the tips of an absence, and a desk that runs only to
+send is named in 20 to 75% of the cases.
+
+## Decisions
+
+These were made by argument. Only the chosen options were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is a device? | A named token with a flag. It inherits scopes, its own outbox, revocation and the end of its streams. | A session: it expires, and any reader can displace the others by opening 256. |
+| Which credentials does the listener take? | Only devices' tokens. | All tokens: turning it on would expose existing ones, and an `api_token` that a user chose, to guessing. |
+| How does the page authenticate? | A bearer token within TLS. | Cookies: all ports of a host share them. Envelopes: they protect a page from a file, but a served page trusts its server anyway. |
+| Which certificate? | An authority that signs one certificate, and whose key is then dropped. | A self-signed one: Android installs only authorities, and Chromium runs no service worker past a warning. A stored authority: a seized desk could forge any site for the newsroom's phones. |
+| How do commands verify the desk? | The link has the key that named tokens already pin, and ALPN selects it. | The certificate's fingerprint: every station would have to pair again when it changes. |
+| Notifications on a locked phone? | None; `forward` to ntfy does that. | Web Push: the browser's vendor would see the time of each match. |
+| What if the connections are full? | Replace the oldest unprotected one of the address with the most. | Refuse: 256 idle sockets would lock out every phone. |
+| Which status for a limit? | 503. | 429: a client that repeats a submission reads it as "not stored", although the first request may have stored the tip. |
+| Where are seen positions? | A new file `readers`, so `watches` keeps its format. | Beside the tokens: a restore of `data_dir` would leave positions from another log. |
+
+A person without a stored position has that of the watch, which is the `api_token`'s. So before that one moves, the node copies it for every such person.
+Otherwise the desk's own inbox would still reset the counts of everyone who had not read yet.
+
+## Not done
+
+Requests are not padded, and devices send no cover, so the local network can time a submission. Browsers other than Chromium and real phones have not been tried.
