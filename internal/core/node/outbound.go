@@ -64,7 +64,7 @@ func (node *Node) forwardProbe(from roster.Index, packet wire.Packet) bool {
 		return false
 	}
 	if from == source && node.roster.IsPublicRelay(node.self) && node.roster.IsActive(destination) &&
-		(packet.Probe != nil && !node.roster.IsPublicRelay(destination) || packet.ProbeReply != nil && !node.roster.IsPublicRelay(source)) {
+		(packet.Probe != nil && node.roster.IsOutboundRelay(destination) || packet.ProbeReply != nil && node.roster.IsOutboundRelay(source)) {
 		node.output.SendPacket(destination, packet)
 	}
 	return true
