@@ -81,7 +81,8 @@ of which the test waits 20. A public relay cannot change its port, and has no su
 | Half, with the measured crowding | 5715 | 3.82, 5.63 | 0.91 | 9.2 |
 | 70% | 5716 | 6.87, 13.4 | 2.4, of which about 2.2 are skips | 15.7 |
 
-The target for half was 6 s. A retry takes over 7 s, so that holds only while under 1% are retried, and the margin is small. No run had 50,000 peers.
+The target for half was 6 s. A retry takes over 7 s, so that holds only while under 1% are retried, and the margin is small. No run had 50,000 peers,
+and with its skips `half-behind-nat.toml` has a p99 of 8.5 s among 3,000.
 At 70% nothing was refused, but the public relays' uplinks set the pace: a release took 3.3 s to spread instead of 0.85, and the trees 1.1 s longer.
 With colluders that also ignore probes, 821 of 838 tips were accepted among 1,000 peers at 70%, and 13 were refused as busy, which we did not analyze.
 
@@ -90,7 +91,8 @@ With colluders that also ignore probes, 821 of 838 tips were accepted among 1,00
 | Tips of a conversation that the budget permits, among 50,000 and 1,000 desks | 35, 15 | 29, 12 | 33, 14 | 22, 8 |
 | Named in `retried-tips` under the strongest attack among 1,000, %, with the upper end | | | 0.1 (0.8) | 0.4 (1.3) |
 
-With 40% of the colluders outbound, the last figure was the same.
+With 40% of the colluders outbound, the last figure was the same. In `spared-suspects` at half, with seeds 5724 and 5725, channels reached 14 tips with all colluders public,
+and 11 with 40% of them outbound. The worst lengths named 0.9% (2.1) and 1.3% (2.7). No estimator has a control that depends on the classes.
 
 **Packets.** An outbound relay sends 8.3 keepalives a second at half and 4.5 at 70%, by the schedule. Over all nodes at half, keepalives add about 3.5 packets a second,
 and forwarded probes 7 to 11, to 16 probes and replies and 38 cells. A network without outbound relays sends neither.
