@@ -87,12 +87,21 @@ func (core *timedCore) Tick(now clock.Local) {
 	core.Core.Tick(now)
 }
 
-// NextTick is the driver's first call after it has sent the output of a tick.
+// NextTick or NextCellTick is the driver's first call after it has sent the output of a tick.
 func (core *timedCore) NextTick() clock.Local {
+	core.recordTickEnd()
+	return core.Core.NextTick()
+}
+
+func (core *timedCore) NextCellTick() clock.Local {
+	core.recordTickEnd()
+	return core.Core.NextCellTick()
+}
+
+func (core *timedCore) recordTickEnd() {
 	if core.hasSealed {
 		core.tickDurations[core.tickRound], core.hasSealed = time.Since(core.tickStart), false
 	}
-	return core.Core.NextTick()
 }
 
 func (core *timedCore) GetReceipt(id message.ID) (outbox.Receipt, bool) {

@@ -32,6 +32,8 @@ type Core interface {
 	Tick(now clock.Local)
 	// NextTick returns when Tick is next due. Any event can change it.
 	NextTick() clock.Local
+	// NextCellTick returns when Tick is next due to build, mix or send cells, which are lost if they are late.
+	NextCellTick() clock.Local
 
 	// HandleWallClockStep reports that the host's wall clock has moved by step against now.
 	// Either may be wrong, so the node confirms network time again.

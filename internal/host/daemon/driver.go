@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -69,6 +70,9 @@ type driver struct {
 	// roster is the one in force.
 	roster                            *roster.Roster
 	activeUntil, directoryActiveUntil clock.Local
+	// The latest read of the links ended at linksReadAt. receiveDuration is the longest of the recent ones.
+	linksReadAt     clock.Local
+	receiveDuration time.Duration
 	// wallLead is how far the wall clock was ahead of local time at the last event.
 	wallLead time.Duration
 	// now is the time of the latest event.
@@ -173,24 +177,24 @@ func (driver *driver) runLoop(ctx context.Context, sleep func(time.Duration)) {
 	}
 }
 
-// poll passes all input to the core, calls Tick if it is due, and returns when to
-// poll again.
+// poll passes the input to the core, calls Tick if it is due, and returns when to
+// poll again. Cells come before the links (journal/node-cost.md).
 func (driver *driver) poll() clock.Local {
 	driver.mutex.Lock()
 	defer driver.mutex.Unlock()
 	start := driver.clock.readTime()
 	driver.dateInput(start)
 	driver.reportWallClockStep(start)
-	maxWait := driver.network.Receive(driver)
-	if now := driver.clock.readTime(); now >= driver.core.NextTick() {
-		// Tick may close a batch whose last cells arrived while the links were read.
-		driver.dateInput(now)
-		maxWait = min(maxWait, driver.network.ReceivePackets(driver))
-		driver.now = driver.clock.readTime()
-		driver.core.Tick(driver.now)
-		driver.applyActions()
+	maxWait := time.Duration(math.MaxInt64)
+	if driver.yieldsToCells(start) {
+		maxWait = driver.tickIfDue()
 	}
-	driver.network.Flush()
+	if now := driver.clock.readTime(); !driver.yieldsToCells(now) {
+		maxWait = min(maxWait, driver.network.Receive(driver))
+		driver.linksReadAt = driver.clock.readTime()
+		driver.receiveDuration = max(min(driver.linksReadAt.Sub(now), maxBackdating), driver.receiveDuration*3/4)
+		maxWait = min(maxWait, driver.tickIfDue())
+	}
 	interval := idlePollInterval
 	if start < driver.directoryActiveUntil {
 		interval = directoryPollInterval
@@ -198,6 +202,28 @@ func (driver *driver) poll() clock.Local {
 		interval = activePollInterval
 	}
 	return min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
+}
+
+// yieldsToCells reports whether reading the links at now would probably delay cells. On a saturated host, a
+// round's gossip takes a node tens of milliseconds. After a longer stall the links come first, so that no timeout precedes their frames.
+func (driver *driver) yieldsToCells(now clock.Local) bool {
+	return now.Sub(driver.linksReadAt) < maxBackdating && driver.core.NextCellTick() <= now.Add(driver.receiveDuration)
+}
+
+// tickIfDue sends all output, and returns the longest time until the next poll.
+func (driver *driver) tickIfDue() (maxWait time.Duration) {
+	defer driver.network.Flush()
+	now := driver.clock.readTime()
+	if now < driver.core.NextTick() {
+		return math.MaxInt64
+	}
+	// Tick may close a batch whose last cells have just arrived.
+	driver.dateInput(now)
+	maxWait = driver.network.ReceivePackets(driver)
+	driver.now = driver.clock.readTime()
+	driver.core.Tick(driver.now)
+	driver.applyActions()
+	return maxWait
 }
 
 // dateInput sets the time of the input that is read at now to just before a tick that

@@ -38,6 +38,8 @@ func (core *scriptedCore) GetStatus(clock.Local) node.Status {
 
 func (core *scriptedCore) NextTick() clock.Local { return core.nextTick }
 
+func (*scriptedCore) NextCellTick() clock.Local { return clock.Never }
+
 func (core *scriptedCore) TakeActions() (actions node.Actions) {
 	actions, core.actions = core.actions, actions
 	return actions
@@ -345,4 +347,41 @@ func TestRefusalsAndCorePanic(t *testing.T) {
 			t.Errorf("after close: error %v, receipt %v", err, core.receipt)
 		}
 	})
+}
+
+// mixingCore has only ticks for cells.
+type mixingCore struct{ scriptedCore }
+
+func (core *mixingCore) NextCellTick() clock.Local { return core.nextTick }
+
+func TestSlowLinksYieldToCellsButAreNotStarved(t *testing.T) {
+	const receiveDuration = 150 * time.Millisecond // that of slowNetwork
+	for _, test := range []struct {
+		// pause follows a read of the links. The cells are due cellDelay later.
+		pause, cellDelay time.Duration
+		// tickDelay is negative for no tick.
+		tickDelay, pollDuration time.Duration
+	}{
+		{0, 0, 0, receiveDuration},
+		{0, receiveDuration, -1, 0},
+		{0, receiveDuration + 1, -1, receiveDuration},
+		{maxBackdating, 0, receiveDuration, receiveDuration},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			core, local := &mixingCore{scriptedCore{nextTick: clock.Never}}, newFakeClock()
+			driver := newDriver(core, &slowNetwork{}, local)
+			driver.poll()
+			time.Sleep(test.pause)
+			start := local.readTime()
+			core.nextTick = start.Add(test.cellDelay)
+			driver.poll()
+			var expectedTicks []clock.Local
+			if test.tickDelay >= 0 {
+				expectedTicks = append(expectedTicks, start.Add(test.tickDelay))
+			}
+			if duration := local.readTime().Sub(start); duration != test.pollDuration || !slices.Equal(core.ticks, expectedTicks) {
+				t.Errorf("%+v: the poll at %d took %v, with ticks at %v", test, start, duration, core.ticks)
+			}
+		})
+	}
 }
