@@ -16,6 +16,6 @@ for a tip that most relays hold. The second also delays the report by hours, and
 
 Under steady churn the share stays near 1% at worst, by calculation. The readers that lack the tip have returned since its listing and are still downloading. That is 1% of the desks an hour, and at the peak rate the floor passes the tip after 70 minutes.
 
-`scenarios/overload-with-churn-1000.toml` had 429 late deliveries with seed 720001, of which [the first](../admission-rate.md#results) was accepted 40 s after its release.
+`scenarios/overload-with-churn-1000.toml` had 429 late deliveries with seed 720001, of which [the first](../admission-rate.md#results) was accepted 40 s after its release. With [stripes](../stripes.md#overload), 7 deliveries to returned desks remain late in it.
 
 Expected failure: `TestTipThatAReturningSenderAcceptsReachesAReturningReaderInTime`.
