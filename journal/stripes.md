@@ -73,7 +73,9 @@ the routes ignored the neighbors' reported load, which their promises had counte
 | It also promises 500 ms too early, and drops 30% | 1.72, 1.07 s | Does not apply |
 
 So **colluders can make stripes slower than the earlier pushes**, by 0.2 s for long and by 0.8 s for some rounds. I kept stripes because the main job gains 0.2 s and a third of the frames, and no attack loses a tip.
-WORST
+
+**The worst case** is that all colluders promise falsely and drop everything, from the first tip on. Among 10,000 peers the slowest tips then took 1.9 s to 99% of the desks, and 2.4 s to the last one.
+A sender decides on a retry after 2.2 s, so in those rounds a few desks can retry a tip that has spread. 50,000 peers have one more hop of offers and twice the entry relays, and were not run. `retry_delay_ms` must not shrink.
 
 False promises first ended the trees for good, at 1.5 s. Honest nodes passed them on, so all links missed alike.
 
@@ -82,7 +84,7 @@ False promises first ended the trees for good, at 1.5 s. Honest nodes passed the
 | Subtract the lateness that most links share | Alone, nothing |
 | A node that has missed a stripe delays its own promises | The trees recover within 20 rounds, to 1.0 to 1.1 s; without it, 1.3 s |
 | A miss counts as 2.5 to 3 s instead of 1.5, and the tolerance is halved | Needed too; without it, 1.25 s |
-| Only an entry relay's promise may be under 185 ms | The worst rounds gain 0.06 s, and colluding entry relays keep more children. Not kept |
+| Only an entry relay's promise may be under 185 ms | I dropped it for a gain of 0.06 s among 2,500 peers. Among 10,000 it cut the worst case from 2.1 to 1.9 s, and from 2.8 to 2.4 s at the last desk, so it is back |
 
 Part of that 1.5 s was my own bug: a repaired tip waited for the next round's deferred sync.
 

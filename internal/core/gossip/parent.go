@@ -13,6 +13,8 @@ const (
 	// A push takes hopDelay and transitPercent of a round trip, which includes the mean delay of lost packets.
 	hopDelay       = 5 * time.Millisecond
 	transitPercent = 75
+	// firstHopDuration is about the time from an entry relay's first push until its children push.
+	firstHopDuration = 85 * time.Millisecond
 	// A node leaves a working parent for a gain of minRouteGain, and only in one of switchDivisor rounds, because
 	// all neighbors of an idle uplink would otherwise subscribe at once. It does not wait once the link's lateness exceeds maxTrustedLateness.
 	minRouteGain       = 15 * time.Millisecond
@@ -41,7 +43,13 @@ func (gossip *Gossip) estimateArrival(neighbor *link, index int) time.Duration {
 	if neighbor.getRoute(index).Departure == 0 || neighbor.routes.isAbsent || neighbor.routes.offeredAt.Add(gossip.deadline) < gossip.missedAt {
 		return noRoute
 	}
-	if arrival := neighbor.getPromisedArrival(index) + neighbor.routes.lateness; arrival < gossip.deadline {
+	arrival := neighbor.getPromisedArrival(index) + neighbor.routes.lateness
+	// Only an entry relay can push before a second hop. So no false promise takes its children, from which offers start if all other routes fail.
+	lead := gossip.getGatherDelay() + firstHopDuration - neighbor.getRoute(index).Departure.Duration()
+	if lead > 0 && !slices.Contains(gossip.stripes[index].entryRelays, neighbor.peer) {
+		arrival += lead
+	}
+	if arrival < gossip.deadline {
 		return arrival
 	}
 	return noRoute

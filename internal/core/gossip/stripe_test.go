@@ -289,3 +289,17 @@ func TestExtendedSlotsStaggerTheStripes(t *testing.T) {
 		t.Errorf("the stripes began at %v, with %d requests", pushTimes, requestCount)
 	}
 }
+
+func TestFalsePromiseDoesNotBeatAnEntryRelay(t *testing.T) {
+	n := newStripedNetwork(t)
+	child := n.peers[slices.IndexFunc(n.peers, func(p *peer) bool {
+		parent := p.stripes[0].parent
+		return parent != nil && n.peers[parent.peer].stripes[0].isEntryRelay && parent.getRoute(0).Departure.Duration() < p.getGatherDelay()+firstHopDuration/2
+	})]
+	parent, liar := child.stripes[0].parent, child.findLink(n.openScriptedLink(child))
+	liar.minLatency = parent.minLatency
+	child.setRoutes(liar, wire.Routes{Stripes: slices.Repeat([]wire.Route{{Weight: 1, Departure: 1}}, testStripeCount)})
+	if claimed, actual := child.estimateArrival(liar, 0), child.estimateArrival(parent, 0); claimed <= actual || claimed == noRoute {
+		t.Errorf("the liar's arrival is %v, and the entry relay's %v", claimed, actual)
+	}
+}
