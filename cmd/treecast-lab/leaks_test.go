@@ -13,7 +13,7 @@ import (
 func TestLeaksReportsTheWeaknessOfItsFlag(t *testing.T) {
 	const control = "../../scenarios/controls/short-tree.toml"
 	path := filepath.Join(t.TempDir(), "report.json")
-	arguments := []string{"leaks", control, "--peers", "48", "--weakness", "self_release", "--report", path}
+	arguments := []string{"leaks", control, "--peers", "128", "--weakness", "self_release", "--report", path}
 	if code := runCommandLine(append(arguments, "--pairs", "0")); code != exitBadInput {
 		t.Errorf("--pairs 0 exited with %d; expected %d", code, exitBadInput)
 	}
