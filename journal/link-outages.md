@@ -16,7 +16,7 @@ So their best rule is to guess, for every tip, a desk that has just recovered.
 Let N desks each have outages at a rate r, which keep back the tips of a time T. Those tips leave uniformly within J.
 
 - They are the share rT of all tips, and NrJ desks have recovered within J. The guess is thus right for at most rT / NrJ = **T / NJ of all tips, whatever r is**. Rare outages meet few tips, and frequent ones hide each other.
-- With J = T, that is 1 / N, as for a random guess. The desk is then at most twice as likely as another.
+- With J = T / 2, that is 2 / N, and the desk is at most three times as likely as another. This factor is a choice: P4 permits far more.
 - P4 also covers the retried tips alone. An outage adds only those of the 6 s before the node notices it, because later ones are refused or wait without an attempt. Beside the skipped share s, the guess stays
   within 2.5% of them, which is half of P4's limit, if J ≥ 39 × 6 s / sN. That is 29 s among 250 desks, 22 s among 1,000 and 10 s among 50,000.
 - Evidence adds up over a channel or a conversation. J = 7 T keeps it within the 0.19 bits that one of their tips may reveal by its desk's uptime. It is not charged.
@@ -28,7 +28,8 @@ Someone who always disconnects after sending is not protected, but the start of 
 
 ## Results
 
-The upload's script passed in two runs of five tips each. Of those ten, seven met the outage and were accepted after 36 to 53 s, and the others after 10 to 13 s.
+The upload's script sends five tips, and allows 60 s for each. With J = T, it passed twice and failed once: the tips that met the outage took 36 to 53 s, and one took over 60 s. That is why J is T / 2.
+It then passed three times out of three. Nine of the 15 tips met the outage and took 36 to 51 s, and the others 12 s.
 
 In `scenarios/anonymity/link-outages.toml`, 4 of 1,000 desks at a time are cut off for 12 s. The shares are percentages, with the upper end of their 95% interval.
 

@@ -162,14 +162,15 @@ func (sender *Sender) drawDeferrals(now clock.Instant, outage endedOutage) {
 
 // computeLinkSpread returns J after an outage of the link. Guessing a desk that has just recovered names at most the share
 // T / (N * J) of all tips through those that it has kept back for the time T, however often links fail. So J is at least:
-//   - the whole T, which makes the desk at most twice as likely as another;
+//   - half of T, which makes the desk at most three times as likely as another;
 //   - what keeps the guess within half of roster.MaxNamedShare of the retried tips. Only those of maxDetectionDelay lose an attempt, and the skipped ones hide them;
 //   - what limits the evidence against a channel or a conversation to roster.SlowUptimeBits.
 func (t *tip) computeLinkSpread(outageDuration time.Duration) time.Duration {
-	spread := float64(outageDuration + maxDetectionDelay)
+	maxLikelihoodRatio := 3.0
 	if t.isInAnonymousChannel() {
-		spread /= math.Exp2(roster.SlowUptimeBits) - 1
+		maxLikelihoodRatio = math.Exp2(roster.SlowUptimeBits)
 	}
+	spread := float64(outageDuration+maxDetectionDelay) / (maxLikelihoodRatio - 1)
 	skippedCount := t.Roster.GetChannelBudget().SkipShare * float64(t.Roster.GetAnonymitySetSize())
 	return time.Duration(max(spread, float64(maxDetectionDelay)*(2/roster.MaxNamedShare-1)/max(skippedCount, 1)))
 }

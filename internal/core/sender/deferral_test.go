@@ -67,13 +67,13 @@ func TestReleaseAfterAShortOutageOfTheHostDoesNotShowWhenTheNodeReturned(t *test
 }
 
 func TestReleaseAfterAnOutageOfTheLinkIsSpreadInProportionToIt(t *testing.T) {
-	const outageRounds, detectionRounds = 40, 6
+	const outageRounds, detectionRounds = 94, 6
 	f := newRenewingFixture(t)
 	f.SetRoster(rostertest.NewNetwork(t, 1000, func(parameters *roster.Parameters, _ []roster.Member) {
 		*parameters = roster.NewDefaultParameters(1000)
 	}).Roster)
 	for _, name := range linkOutageNames {
-		checkUniformDelays(t, name, f.sampleDeferrals(outbox.Submission{Payload: tip}, outages[name], outageRounds), outageRounds+detectionRounds)
+		checkUniformDelays(t, name, f.sampleDeferrals(outbox.Submission{Payload: tip}, outages[name], outageRounds), (outageRounds+detectionRounds)/2)
 	}
 	channelFactor := 1 / (math.Exp2(roster.SlowUptimeBits) - 1)
 	checkUniformDelays(t, "channel", f.sampleDeferrals(nextInChannel, outages["partition"], outageRounds), channelFactor*(outageRounds+detectionRounds))
