@@ -8,7 +8,7 @@ send is named in 20 to 75% of the cases.
 
 ## Decisions
 
-These were made by argument. Only the chosen options were built.
+These were made by argument, and only the chosen options were built.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -25,6 +25,21 @@ These were made by argument. Only the chosen options were built.
 A person without a stored position has that of the watch, which is the `api_token`'s. So before that one moves, the node copies it for every such person.
 Otherwise the desk's own inbox would still reset the counts of everyone who had not read yet.
 
+## A flood
+
+One node of a devnet of 5 had the listener, on two loaded cores. For 15 s each, loopback addresses made 350 to 490 connections a second, and sent 15 kB of an unfinished
+header on each. Meanwhile a device at another address asked for the status 50 times, always on a new connection. Each row is one run.
+
+| Flooding addresses | Peak resident memory, MiB | Peak descriptors | CPU, % of a core | The device's successes |
+|---|---|---|---|---|
+| 0 | 47 | 28 | 1.5 | 50 |
+| 1 | 57 | 225 | 7.3 | 50 |
+| 4 | 62 | 284 | 10.5 | 49 |
+| 16 | 62 | 283 | 10.2 | 18 |
+
+The total rate of handshakes protects the relay, at the devices' expense. Reserving a part of it for addresses that have recently shown a token would protect both.
+
 ## Not done
 
-Requests are not padded, and devices send no cover, so the local network can time a submission. Browsers other than Chromium and real phones have not been tried.
+Requests are not padded, and devices send no cover, so the local network can time a submission. Chromium runs the service worker once the generated authority is in its store. Other browsers, real phones and real
+reverse proxies have not been tried, and the memory that 128 paired requests can take has not been measured.

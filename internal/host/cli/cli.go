@@ -102,7 +102,7 @@ func Run(arguments []string) int {
 	if err = command.Run(); err != nil {
 		fmt.Fprintf(errorOutput, "treecast: %v\n", err)
 	}
-	if isNodeDown(err) {
+	if isNodeDown(err) && !isRemoteFailure(err) {
 		fmt.Fprintln(errorOutput, `The node does not seem to be running. Start it with "treecast node".`)
 	}
 	return getExitCode(err)

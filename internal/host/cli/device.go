@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -129,8 +130,21 @@ func (command *deviceDisconnectCommand) Run() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	if err := client.New(remote.DeskURL, remote.Token).UnpairDevice(ctx); err != nil && client.GetErrorCode(err) != client.CodeUnauthorized {
+	result := "disconnected"
+	if err := client.New(remote.DeskURL, remote.Token).UnpairDevice(ctx); client.GetErrorCode(err) == client.CodeUnauthorized {
+		result = `removed the file, but the listener does not know this device; if "treecast device list" at the desk still has it, revoke it there`
+	} else if err != nil {
 		return err
 	}
-	return printOnSuccess(diskio.RemoveFile(command.Config), "disconnected")
+	return printOnSuccess(diskio.RemoveFile(command.Config), result)
+}
+
+// isRemoteFailure reports whether err is from a connection to another computer, for which starting a node here is no remedy.
+func isRemoteFailure(err error) bool {
+	socketErr, isSocket := errors.AsType[*net.OpError](err)
+	if !isSocket {
+		return false
+	}
+	address, isResolved := socketErr.Addr.(*net.TCPAddr)
+	return !isResolved || !address.IP.IsLoopback()
 }

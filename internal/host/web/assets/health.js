@@ -1,11 +1,12 @@
 // Shows the node's status in words that need no knowledge of the protocol.
 
 import { createElement, formatCount, getElement, showText } from './dom.js';
+import { isServed } from './served.js';
 
 // An empty text hides a warning that only the operator can act on. A code that is
 // not listed shows the node's own message.
 const textByWarningCode = {
-  stopped: 'Treecast is not running on this computer, or does not answer. This page reconnects by itself.',
+  stopped: `${isServed ? 'The desk' : 'Treecast is not running on this computer, or'} does not answer. This page reconnects by itself.`,
   stopping: 'Treecast is stopping. It takes no new tips, and still sends the pending ones.',
   revoked: 'The operator has removed this desk from the network. You cannot send, and no new tips arrive. Pending tips are sent only if this desk joins again before they expire. Ask for a new invitation.',
   clock_unsynchronized: 'Treecast is looking for the other members. Your tips wait until it has found them.',
