@@ -82,7 +82,8 @@ func TestSearchFindsKnownLeaks(t *testing.T) {
 			`announcement of the message \| $`,
 		},
 		"self_release_amendments": {
-			offersOnly + relaying + conversations + `control = {weakness = "self_release_amendments"}`,
+			offersOnly + relaying + `control = {weakness = "self_release_amendments"}
+			phase = [{duration_s = 15, rate = 20, payload_size = 8, channel_share = 1, channel_spacing_s = 3, conversations = true}]`,
 			`announcement of the .* \| is a (correction|retraction)`,
 		},
 		"self_release_replies": {
