@@ -58,6 +58,8 @@ The rows are the default tree among 3,000 peers, with 20% dropping and 10% offli
 
 A checkpoint reached 99% of those nodes 1.08 s after its time. Among 2,000 peers, 1,000 tips a second of 800 bytes took 0.80 s with 0.11 frames per delivery, and none was refused.
 
+With half of the honest desks behind NAT and all colluders public, 1,500 peers took 1.15 s, and 1.83 s with offers alone. The busiest relay uploaded 1.7 times the mean either way.
+
 **The deadline must follow the uplink.** Among 500 peers on 20 Mbit/s, a fixed 750 ms gave 1.55 s and 10% duplicates. A deadline of 1,010 ms gave 1.33 s, and 1.03 s with 2% once
 the routes ignored the neighbors' reported load, which their promises had counted already. Offers alone took 2.05 s.
 
@@ -113,9 +115,10 @@ The seeds 830001 to 830005 were fixed beforehand.
 | `morning-return.toml` at a7f8d965 | Kept in 5 of 5 | 0.2, 2.7, 6.6, 8.0 and 8.3%; before, up to 20% on other seeds |
 | `overload-with-churn.toml` at 347be081 | Kept in 5 of 5. At a7f8d965, seed 830001 had 13 deliveries to returned desks up to about 1 s late | 80 to 81% |
 | `overload-with-churn-1000.toml`, seed 720001, shortened and without `require_recovery` | No late delivery at 99% of the desks, instead of 429. **7 deliveries to returned desks were late**, the first by 1.2 s | 79% |
-| `thin-uplinks.toml` at 1bcaee81, seed 830001, with a short drain | No late delivery, and 4 tips still pending. The median tip took 31 s, against 17 s on an earlier seed | 33% |
+| `thin-uplinks.toml` at 9db7fcad, seed 830001, with 50 s of load and a drain of 40 s | No late delivery, and 4 tips still pending. The median tip took 20 s. With offers alone, 46 tips were late and it took 46 s | 30%; with offers alone 16% |
 
 The three mass returns that refused most had a stalled chain during the outage. Both first late deliveries were tips that were submitted 21 and 33 s before their acceptance; they were not traced further.
+The thin uplinks [cannot carry](admission-rate.md#what-remains) their load. In one traced run, admission reacted only after 30 s, while the thin desks fell behind. Only relays report a backlog, which is the likely cause.
 Among 100 peers, an overload carries 4 to 9% fewer tips with stripes, because six leaves each send to three entry relays. It spreads them in 3.1 s instead of 4.2 to 5.8.
 
 ## What an entry relay and a parent learn
