@@ -42,7 +42,11 @@ type departure struct {
 }
 
 // deferral is zero unless a broadcast has met an outage. It ends at until, which is at most latestAt.
-type deferral struct{ until, latestAt clock.Local }
+type deferral struct {
+	until, latestAt clock.Local
+	// isShortened: its spread is that of computeLinkSpread, which hides no outage of the host.
+	isShortened bool
+}
 
 // holds is the hold of new tips. Those with commonDraw wait for commonUntil, and the others draw a time between startAt and endAt, which bounds all.
 type holds struct{ commonUntil, startAt, endAt clock.Local }
@@ -140,23 +144,27 @@ type endedOutage struct {
 // drawDeferrals applies to a broadcast that has returned too, because the node may be about to learn that it was dropped.
 func (sender *Sender) drawDeferrals(now clock.Instant, outage endedOutage) {
 	shares, running := sender.drawShares(), sender.listRunningDeferrals(now.Local)
+	isRunning := func(earlier deferral) bool {
+		return now.Local < earlier.until && (!earlier.isShortened || !outage.isVisible || !outage.isHostAffected)
+	}
 	for waiting := range sender.store.Pending {
 		isLinkOutage := !waiting.isResumed && !outage.isHostAffected
 		hasWaited := waiting.isResumed || outage.isVisible && now.Network.Sub(waiting.SubmittedAt) > MinVisibleOutage
 		waiting.isResumed = false
 		// A flapping link must not prolong a deferral for ever.
-		if !hasWaited || !waiting.isAnonymous() || !waiting.canSend() || now.Local < waiting.deferral.until {
+		if !hasWaited || !waiting.isAnonymous() || !waiting.canSend() || isRunning(waiting.deferral) {
 			continue
 		}
-		if waiting.deferral = running[waiting]; waiting.deferral != (deferral{}) {
+		if waiting.deferral = running[waiting]; isRunning(waiting.deferral) {
 			continue
 		}
 		// It follows the other waits, which are too regular to hide a return.
-		from, spread := max(now.Local, waiting.decideAt, waiting.throttledUntil), waiting.getDeferralSpread(now.Network)
+		from, fullSpread := max(now.Local, waiting.decideAt, waiting.throttledUntil), waiting.getDeferralSpread(now.Network)
+		spread := fullSpread
 		if isLinkOutage && !waiting.hasPassedHour() {
 			spread = min(spread, waiting.computeLinkSpread(outage.duration))
 		}
-		waiting.deferral = deferral{until: from.Add(shares.getDelay(waiting.draw, spread)), latestAt: from.Add(spread)}
+		waiting.deferral = deferral{until: from.Add(shares.getDelay(waiting.draw, spread)), latestAt: from.Add(spread), isShortened: spread < fullSpread}
 	}
 }
 

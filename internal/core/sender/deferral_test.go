@@ -66,6 +66,34 @@ func TestReleaseAfterAShortOutageOfTheHostDoesNotShowWhenTheNodeReturned(t *test
 	}
 }
 
+func TestOutageOfTheHostReplacesTheDeferralOfALinkOutage(t *testing.T) {
+	f := newLongLivedFixture(t)
+	for _, name := range []string{"suspend", "full disk"} {
+		checkUniformDelays(t, name, f.sampleDeferrals(outbox.Submission{Payload: tip}, func(f *fixture, resumeRound int) {
+			outages["partition"](f, resumeRound-6)
+			f.runUntil(f.round + 1)
+			outages[name](f, resumeRound)
+		}, 11), returnSpreadRounds)
+	}
+}
+
+func TestReplacedDeferralKeepsAnAmendmentWithItsTip(t *testing.T) {
+	f := newLongLivedFixture(t)
+	for sample := range 10 {
+		f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
+		f.resetNetwork()
+		f.Tick(f.getTime())
+		amended := f.submit("")
+		outages["partition"](f, 5)
+		f.runUntil(6)
+		amendment := f.submitMany(outbox.Submission{Payload: tip, IsLinked: true, AmendedIDs: []message.ID{amended.ID()}}, 1)[0]
+		outages["suspend"](f, 11)
+		if delays := f.measureDeferral(amended, amendment); delays[1] < delays[0] || delays[1] > delays[0]+2*decisionRound {
+			t.Errorf("the tip waited for %d s, and its amendment for %d s; expected at most %d s more", delays[0], delays[1], 2*decisionRound)
+		}
+	}
+}
+
 func TestReleaseAfterAnOutageOfTheLinkIsSpreadInProportionToIt(t *testing.T) {
 	const outageRounds, detectionRounds = 94, 6
 	f := newRenewingFixture(t)

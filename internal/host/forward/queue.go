@@ -39,7 +39,7 @@ type queuedEntry struct {
 	retryDelay      time.Duration
 	nextAttemptTime time.Time
 	refusalCount    int
-	// firstRefusalSerial is queue.acceptedCount at the first refusal.
+	// firstRefusalSerial is queue.lastSerial at the first refusal. The acceptance of a request up to that one may precede an outage.
 	firstRefusalSerial int
 	isBypassed         bool
 }
@@ -53,9 +53,9 @@ type orderKey struct {
 // postResult is the end of one request's attempts.
 type postResult struct {
 	batch []*queuedEntry
-	// startSerial is queue.acceptedCount at the request's start.
-	startSerial int
-	retryDelay  time.Duration
+	// serial numbers the requests by their start. acceptedSerial is queue.acceptedSerial at that time.
+	serial, acceptedSerial int
+	retryDelay             time.Duration
 	// refusal is nil if the webhook has accepted the batch.
 	refusal *refusalError
 }
@@ -71,8 +71,10 @@ type queue struct {
 
 	entries []*queuedEntry
 	// readCursors has the cursor after the last addition of each file.
-	readCursors                 map[*cursorFile]string
-	requestCount, acceptedCount int
+	readCursors  map[*cursorFile]string
+	requestCount int
+	// lastSerial is that of the latest request, and acceptedSerial the highest of an accepted one.
+	lastSerial, acceptedSerial int
 }
 
 func newQueue(forwarder Forwarder) *queue {
@@ -179,10 +181,11 @@ func (queue *queue) startRequests(ctx context.Context, requests *sync.WaitGroup)
 		}
 	}
 	for ; queue.requestCount < queue.Concurrency; queue.requestCount++ {
-		result := postResult{batch: queue.selectBatch(), startSerial: queue.acceptedCount}
+		result := postResult{batch: queue.selectBatch(), serial: queue.lastSerial + 1, acceptedSerial: queue.acceptedSerial}
 		if len(result.batch) == 0 {
 			return
 		}
+		queue.lastSerial++
 		requests.Go(func() {
 			if queue.postBatch(ctx, &result) == nil {
 				queue.results <- result
@@ -238,7 +241,7 @@ func (queue *queue) handleResult(result postResult) {
 	}
 	switch first := result.batch[0]; {
 	case result.refusal == nil:
-		queue.acceptedCount++
+		queue.acceptedSerial = max(queue.acceptedSerial, result.serial)
 	case len(result.batch) > 1:
 		for _, queued := range result.batch {
 			queued.batchSize = len(result.batch) / 2
@@ -260,12 +263,12 @@ func (queue *queue) handleResult(result postResult) {
 // countRefusal schedules the next attempt of an entry that was refused alone, and reports whether it is a dead letter instead.
 func (queue *queue) countRefusal(refused *queuedEntry, result postResult) bool {
 	if refused.refusalCount++; refused.refusalCount == 1 {
-		refused.firstRefusalSerial = queue.acceptedCount
+		refused.firstRefusalSerial = queue.lastSerial
 	}
 	refused.batchSize, refused.nextAttemptTime = 1, time.Now().Add(max(result.retryDelay, result.refusal.retryAfter))
 	refused.retryDelay = min(2*result.retryDelay, maxRetryDelay)
 	// Another status can be an outage, after which the order must hold.
 	isAboutContent := slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, result.refusal.statusCode)
 	refused.isBypassed = isAboutContent && refused.refusalCount >= bypassRefusalCount
-	return refused.refusalCount >= maxRefusalCount && result.startSerial > refused.firstRefusalSerial
+	return refused.refusalCount >= maxRefusalCount && result.acceptedSerial > refused.firstRefusalSerial
 }

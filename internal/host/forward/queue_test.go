@@ -182,3 +182,21 @@ func TestWebhookThatRefusesEverythingMakesNoDeadLetter(t *testing.T) {
 		require.Equal(t, "number of accepted entries", len(receiver.accepted), 50)
 	})
 }
+
+// A proxy refuses at once, while the requests from before the outage are still in flight.
+func TestAcceptanceOfAnEarlierRequestMakesNoDeadLetter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, entries := time.Now(), listEntries(200)
+		receiver := &fakeReceiver{getStatus: func([]client.Entry) int { return http.StatusOK }}
+		webhook := receiver.newWebhook(t, 1)
+		backend := webhook.transport
+		webhook.transport = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if elapsed := time.Since(startTime); 100*time.Millisecond < elapsed && elapsed < time.Minute {
+				return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody}, nil
+			}
+			return backend.RoundTrip(request)
+		})
+		runQueue(t, Forwarder{Webhook: webhook, Concurrency: defaultConcurrency}, entries...)
+		receiver.checkOrder(t, len(entries))
+	})
+}
