@@ -1,10 +1,12 @@
 package monitor
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
 
+	"treecast/internal/core/keepalive"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/csprng"
@@ -34,6 +36,8 @@ type OfflineSampler struct {
 	// batches are in the order in which they were sent.
 	batches []*sampleBatch
 	sentAt  clock.Local
+	// directorySince is the first Tick of this process as a directory, or 0.
+	directorySince clock.Local
 }
 
 // sampleBatch has the probes with the nonces from firstNonce on.
@@ -43,8 +47,13 @@ type sampleBatch struct {
 	hasAnswered [sampleBatchSize]bool
 }
 
-// Tick probes while isNeeded, and otherwise discards the sample. Call it several times a second.
-func (sampler *OfflineSampler) Tick(now clock.Local, members *roster.Roster, isNeeded bool) {
+// Tick probes while isDirectory and isNeeded, and otherwise discards the sample. Call it several times a second.
+func (sampler *OfflineSampler) Tick(now clock.Local, members *roster.Roster, isDirectory, isNeeded bool) {
+	if sampler.directorySince = cmp.Or(sampler.directorySince, now); !isDirectory {
+		sampler.directorySince = 0
+	}
+	// A directory lacks the address of an outbound relay until its first keepalive, and would count it as silent.
+	isNeeded = isNeeded && isDirectory && (members.OutboundRelayCount() == 0 || now.Sub(sampler.directorySince) > keepalive.MaxInterval)
 	if !isNeeded || now.Sub(sampler.sentAt) > maxTickInterval {
 		sampler.batches = nil
 	}

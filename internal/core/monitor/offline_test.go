@@ -1,9 +1,11 @@
 package monitor
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"treecast/internal/core/keepalive"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/csprng"
@@ -29,7 +31,7 @@ func TestSamplerConfirmsOnlyAbsentRelaysThatAreSilent(t *testing.T) {
 				t.Fatal("an incomplete sample confirms the share")
 			}
 			now = now.Add(sampleBatchInterval)
-			sampler.Tick(now, members, true)
+			sampler.Tick(now, members, true, true)
 			for _, sent := range sampler.Output.Take().Packets {
 				// Another relay cannot answer for an offline one.
 				sampler.HandleProbeReply(max(sent.To, roster.Index(48)), &wire.ProbeReply{Nonce: sent.Packet.Probe.Nonce})
@@ -44,8 +46,30 @@ func TestSamplerConfirmsOnlyAbsentRelaysThatAreSilent(t *testing.T) {
 				t.Errorf("seed %d: the sampler disagrees with %+v", seed, test)
 			}
 		}
-		if sampler.Tick(now.Add(time.Minute), members, true); sampler.ConfirmsShare(listFirst(48), 0.24) {
+		if sampler.Tick(now.Add(time.Minute), members, true, true); sampler.ConfirmsShare(listFirst(48), 0.24) {
 			t.Fatal("a sample from before a pause confirms the share")
+		}
+	}
+}
+
+// A directory that has just started or been appointed cannot send to an outbound relay before that relay's next keepalive.
+func TestNewDirectoryDoesNotTakeOutboundRelaysForOffline(t *testing.T) {
+	const outboundCount, startedAt = 80, clock.Local(time.Hour)
+	members := rostertest.NewNetwork(t, 200, func(_ *roster.Parameters, members []roster.Member) { rostertest.MakeOutbound(members[:outboundCount]) }).Roster
+	absence := append(slices.Repeat(schedule.Absence{0xff}, outboundCount/8), make(schedule.Absence, 15)...)
+	for _, areOnline := range []bool{true, false} {
+		sampler, isConfirmed := &OfflineSampler{Self: 199, Random: csprng.New([32]byte{}), Output: &wire.Output{}}, false
+		for now := startedAt; now < startedAt.Add(2*keepalive.MaxInterval); now = now.Add(sampleBatchInterval) {
+			sampler.Tick(now, members, true, true)
+			for _, sent := range sampler.Output.Take().Packets {
+				if sent.To >= outboundCount || areOnline && now.Sub(startedAt) >= keepalive.MaxInterval*time.Duration(sent.To+1)/outboundCount {
+					sampler.HandleProbeReply(sent.To, &wire.ProbeReply{Nonce: sent.Packet.Probe.Nonce})
+				}
+			}
+			isConfirmed = isConfirmed || sampler.ConfirmsShare(absence, 0.3)
+		}
+		if isConfirmed == areOnline {
+			t.Errorf("the outbound relays are online: %t; the offline share is confirmed: %t", areOnline, isConfirmed)
 		}
 	}
 }
