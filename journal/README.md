@@ -159,5 +159,6 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Review of the tests and promises from 2fe676c5 to e344a0b2](review-of-the-branch-tests.md)
 - [Review of the tests that checkpoints changed](review-of-the-checkpoints-tests.md)
 - [Review of the tests that the new trees changed](review-of-the-trees-tests.md)
+- [Review of the tests that stripes, outbound relays and split trees changed](review-of-the-stripes-tests.md)
 - [The simulator's engine](simulator-engine.md)
 - [A checker that says what it has not shown](stricter-checker.md)

@@ -1,0 +1,42 @@
+# Review of the tests that stripes, outbound relays and split trees changed
+
+This review is independent of the changes. It covers the tests and scenarios that were changed or deleted from 12cab0e2 to 0d3a73ce. A verdict without a figure rests on reading.
+
+## Less strict than before
+
+| Change | Verdict |
+|---|---|
+| Four controls and five cases of the leak search set `stripe_count = 0` | They still test the estimators on offers. **No control shows that those find a leak in the times of pushes,** which the default network has |
+| Nine anonymity scenarios replace `require_recovery` by `allow_pending` | The estimates omit the tips that are deferred beyond the run, and a tip that never leaves now passes. `forced-retries` runs for 250 s instead of 600 s, with as many tips |
+| `returning-once-2000` is deleted, and two other such scenarios have rounds of 30 s instead of 5 s | Deferrals after long outages have no scenario for 2,000 desks |
+| `admission/processor_test.go` | The design changed, and five cases replace one. The former test measured the admitted rate. The new one checks the share, and the sender's test only a refusal of all tips, so nothing tests that the rate falls by that share |
+| `no_majority` must be reported 5.3 s after the first unreplicated listing, instead of 5 s after the split | The delay is longer, and a node without such a listing is not checked. The limit for acceptances is still 5 s |
+| `TestSingleTipLimitsFallWithTheAbsentRelays` | With 45% of the relays absent, bursts may have 2 trees instead of 1. That follows from the new tree's budget, and no case reaches the limit of 1 now |
+| An outage of the link defers for less time | Intended. Each kind of outage keeps its test of uniformity, but one order of two outages was missing (see below) |
+| `TestInboxPublishesNothingWithTheSecretOfAQuestion` | It now checks that the controls disappear for a labelled secret, and no longer attempts a retraction with a real one |
+| `baseline` and `flood-churn` have 240 peers instead of 300 | They keep the small tree. Their figures are not comparable with earlier ones |
+
+## As strict as before
+
+| Change | Verdict |
+|---|---|
+| `operator/pages_test.go` | It damages the same byte, and can no longer match a claim's value instead |
+| `nat_readers = true` in 49 kept schedules | It keeps their former meaning. Six scenarios without it, such as `mass-return`, now have outbound relays, and **random schedules no longer draw readers behind NAT** |
+| `gossip/push_test.go` is deleted | Each of its four tests has a successor for stripes |
+| `TestDutyIsEvenOverAMinute` is deleted | Pools are now fixed for an epoch. Within a class, duties differ by at most one |
+| The audit's case of flooded parents is deleted | A probe has no parent any more. Two mixed networks are new |
+| The outbox's tests moved to `core/sender` | They keep 1,000 members. The expected failure for series of single tips is now an assertion |
+| The replay test crashes 60% of the nodes instead of 30%, and the header file has 3 syncs instead of 4 | Both keep their checks of the content |
+| A conversation's budget on real processes has 4 tips instead of 3 | The fourth is the reserved correction, and one more refusal is checked |
+| Two browser tests turn grouping off | They test other things. The load test therefore does not measure grouping |
+| All others | New signatures, defaults or routes, or added cases |
+
+## Bugs that reading the code found
+
+| Bug | Fix and test |
+|---|---|
+| The short deferral after an outage of the link stayed in force through a later suspension or disk failure. 40 tips left within 220 s of the desk's return, instead of uniformly within 648 s | An outage of the host replaces it. `TestOutageOfTheHostReplacesTheDeferralOfALinkOutage`. A single stalled write does not, because it could separate a retraction from its tip |
+| `forward` took the acceptance of a request from before an outage as proof that the webhook accepts other entries. A proxy that answered 403 for a minute made 93 of 200 entries dead letters | Only a request that starts after the first refusal counts. `TestAcceptanceOfAnEarlierRequestMakesNoDeadLetter` |
+| A directory that had just started or been appointed could not reach outbound relays, and confirmed a corrupt monitor's claim that they were offline | It samples only after the longest interval between keepalives. `TestNewDirectoryDoesNotTakeOutboundRelaysForOffline` |
+
+Not reviewed: the tests that are new in this range, the promotion of standbys, the choice of stripes' parents, the prober's side of gateways, and the inbox's scripts.
