@@ -10,7 +10,7 @@ This review is independent of the changes. It covers the tests and scenarios tha
 | Nine anonymity scenarios replace `require_recovery` by `allow_pending` | The estimates omit the tips that are deferred beyond the run, and a tip that never leaves now passes. `forced-retries` runs for 250 s instead of 600 s, with as many tips |
 | `returning-once-2000` is deleted, and two other such scenarios have rounds of 30 s instead of 5 s | Deferrals after long outages have no scenario for 2,000 desks |
 | `admission/processor_test.go` | The design changed, and five cases replace one. The former test measured the admitted rate. The new one checks the share, and the sender's test only a refusal of all tips, so nothing tests that the rate falls by that share |
-| `no_majority` must be reported 5.3 s after the first unreplicated listing, instead of 5 s after the split | The delay is longer, and a node without such a listing is not checked. The limit for acceptances is still 5 s |
+| `no_majority` must be reported 5.3 s after the first unreplicated listing, instead of 5 s after the split | **The former test fails,** with 337 checks that lack the warning and no wrong acceptance. A node without such a listing is no longer checked. The manual promises no delay for the warning |
 | `TestSingleTipLimitsFallWithTheAbsentRelays` | With 45% of the relays absent, bursts may have 2 trees instead of 1. That follows from the new tree's budget, and no case reaches the limit of 1 now |
 | An outage of the link defers for less time | Intended. Each kind of outage keeps its test of uniformity, but one order of two outages was missing (see below) |
 | `TestInboxPublishesNothingWithTheSecretOfAQuestion` | It now checks that the controls disappear for a labelled secret, and no longer attempts a retraction with a real one |
@@ -28,6 +28,7 @@ This review is independent of the changes. It covers the tests and scenarios tha
 | The outbox's tests moved to `core/sender` | They keep 1,000 members. The expected failure for series of single tips is now an assertion |
 | The replay test crashes 60% of the nodes instead of 30%, and the header file has 3 syncs instead of 4 | Both keep their checks of the content |
 | A conversation's budget on real processes has 4 tips instead of 3 | The fourth is the reserved correction, and one more refusal is checked |
+| Two positive controls got larger samples after they had failed (d06ef123) | Their criteria are unchanged, but they no longer show that the smaller samples suffice |
 | Two browser tests turn grouping off | They test other things. The load test therefore does not measure grouping |
 | All others | New signatures, defaults or routes, or added cases |
 
