@@ -78,6 +78,7 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	senderTab.activateControl(".open-tip")
 	senderTab.waitForText("#author-tip", conversationTip)
 	senderTab.activateControl("#secret-export summary")
+	senderTab.waitForText("#secret-export code", "linked_count 1")
 	tipSecret := strings.Fields(senderTab.readTexts("#secret-export code")[0])[0]
 	senderTab.waitForText("#replies blockquote", conversationQuestion)
 	senderTab.waitForText("#replies strong", "devnet node 6")
@@ -85,6 +86,7 @@ func TestInboxQuestionsAnswersCorrectsAndRetracts(t *testing.T) {
 	senderTab.activateControl("#replies button")
 	senderTab.waitForText("#author-outcome", "Accepted")
 	senderTab.checkOnScreen("#author-outcome")
+	senderTab.waitForText("#secret-export code", "linked_count 2")
 
 	crashNode(editor)
 	editorTab.waitForText("#reply-count", "1 new")

@@ -82,6 +82,7 @@ func TestInboxExportsASecretWithItsCountAndChecksum(t *testing.T) {
 	f.sendText("tip")
 	f.openOwnTip()
 	f.activateControl("#secret-export summary")
+	f.waitForText("#secret-export code", "linked_count")
 	text := f.readTexts("#secret-export code")[0]
 	if expected := appendChecksum(client.Secret(strings.Fields(text)[0])) + " linked_count 1 "; !strings.HasPrefix(text, expected) {
 		t.Errorf("the page exports %q; expected %q first", text, expected)

@@ -13,6 +13,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"treecast/client"
+	"treecast/internal/format/roster"
+	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
 )
 
@@ -128,6 +130,57 @@ func TestKeyringCommandsKeepAConversationAcrossRestartsAndDesks(t *testing.T) {
 	}
 	cluster.StopAll()
 	checkFilesLackConversation(t, cluster, []string{exported, string(entries[0].Secret)}, append(passphrases, conversationQuestion, conversationAnswer)...)
+}
+
+func TestKeyringAnswersAQuestionThatRetentionHasRemoved(t *testing.T) {
+	ctx := startParallelTest(t)
+	cluster := createCluster(t, 5, func(parameters *roster.Parameters) { parameters.HistoryS = 10 })
+	editor, sender := cluster.Nodes[3], cluster.Nodes[4]
+	sender.Config.RetentionAge = config.MinRetentionAge
+	checkNoError(t, config.Save(sender.ConfigFile, sender.Config))
+	checkNoError(t, cluster.StartAll(ctx))
+	passphrase, err := sender.Client.CreateKeyring(ctx)
+	checkNoError(t, err)
+	tip, err := sender.Client.Broadcast(ctx, client.Submission{Payload: []byte(conversationTip), Passphrase: passphrase})
+	checkNoError(t, err)
+	_, err = editor.WaitForMessages(ctx, 1)
+	checkNoError(t, err)
+	question, err := editor.Client.Broadcast(ctx, client.Submission{Kind: client.KindQuestion, To: tip.ID, Secret: client.NewSecret(), Payload: []byte(conversationQuestion)})
+	checkNoError(t, err)
+	findReplies := func() (client.KeyringEntry, []client.Reply) {
+		entries, err := sender.Client.ListKeyring(ctx, passphrase)
+		if err != nil || len(entries) != 1 || string(entries[0].Payload) != conversationTip {
+			t.Fatalf("the keyring has %+v with error %v; expected the tip", entries, err)
+		}
+		list, err := sender.Client.ListReplies(ctx, entries[0].Secret, entries[0].RepliesCursor)
+		checkNoError(t, err)
+		return entries[0], list.Replies
+	}
+	waitUntil(ctx, t, "retention has removed a tip that follows the question", func() bool {
+		_, err := editor.Client.Broadcast(ctx, newTip("", "a later tip"))
+		checkNoError(t, err)
+		_, replies := findReplies()
+		if len(replies) == 0 {
+			return false
+		}
+		page, err := sender.Client.ReadPage(ctx, replies[0].Cursor, 1)
+		checkNoError(t, err)
+		return len(page.Entries) > 0 && page.Entries[0].Gap != nil
+	})
+	cluster.KillNode(sender.Index)
+	restartNode(ctx, t, cluster, sender.Index)
+
+	entry, replies := findReplies()
+	if len(replies) != 1 || replies[0].ID != question.ID {
+		t.Fatalf("the replies are %+v; expected the question", replies)
+	}
+	answer := entry.NewSubmission(client.KindAnswer, []byte(conversationAnswer))
+	answer.To = question.ID
+	for _, submission := range []client.Submission{answer, entry.NewSubmission(client.KindCorrection, []byte(conversationCorrection))} {
+		_, err := sender.Client.Broadcast(ctx, submission)
+		checkNoError(t, err)
+	}
+	waitForTipStatus(ctx, t, editor, tip.ID, client.StatusCorrected)
 }
 
 func TestInboxNotifiesOfAQuestionUntilTheKeyringIsLocked(t *testing.T) {

@@ -196,6 +196,7 @@ async function sendText(dialog, id, { query, secret, passphrase, counts, mustChe
       ? { linkedCount: known.linkedCount && known.linkedCount + 1, lastRevision: known.lastRevision + (query.kind === 'correction' ? 1 : 0) }
       : { linkedCount: receipt.linked_count, lastRevision: query.kind === 'correction' ? receipt.revision : 0 });
     if (!hasKeyringEntry) showCounts(getElement(isInDialog() ? 'author-counts' : 'secrets'), secret, latest);
+    else getElement('secret-export').ontoggle?.();
   }
   if (isInDialog()) dialog.querySelector('.close-dialog').scrollIntoView({ block: 'nearest' });
   submission.waitUntilFinal(receipt, reportPending).then(async (state) => {
@@ -320,7 +321,13 @@ async function findReplies(firstCursor) {
 
 // Opens the dialog for the tip of a keyring.
 export function openAuthorDialog(entry) {
-  getElement('secret').value = getElement('secret-export').querySelector('code').textContent = formatSecret(entry);
+  getElement('secret').value = formatSecret(entry);
+  // The keyring's counts are those of its first scan, and this page may have sent more since.
+  getElement('secret-export').ontoggle = async () => {
+    const { linkedCount, lastRevision } = await mergeCounts(entry.secret, { linkedCount: entry.linked_count, lastRevision: entry.last_revision });
+    const text = formatSecret({ ...entry, linked_count: linkedCount, last_revision: lastRevision });
+    getElement('secret-export').querySelector('code').textContent = getElement('secret-export').open ? text : '';
+  };
   authorDialog.classList.add('has-keyring-entry');
   showAuthorTip(entry);
   authorDialog.showModal();
@@ -377,7 +384,7 @@ export function startConversations() {
       getElement('replies').replaceChildren();
       searchedSecret = undefined;
       dialog.classList.remove('has-keyring-entry', 'is-for-question');
-      getElement('secret-export').open = false;
+      Object.assign(getElement('secret-export'), { open: false, ontoggle: null });
       getElement('secret-export').querySelector('code').textContent = '';
       showAuthorTip(undefined);
       const unsaved = dialog.querySelectorAll('.secret-counts');

@@ -34,6 +34,7 @@ async function fetchReplies(scanned, thread) {
   const { secret, replies_cursor: firstCursor, author_key: authorKey, pending } = thread.entry;
   for (let page = { has_more: !pending }; page.has_more; thread.cursor = page.next_cursor) {
     page = await fetchJSON('GET', '/v1/replies', { query: { after: thread.cursor ?? firstCursor }, headers: { 'Treecast-Secret': secret }, ...scanned.options });
+    if (page.missing_until > scanned.missingUntil) scanned.missingUntil = page.missing_until;
     for (const reply of page.replies.filter(({ id }) => !thread.replies.has(id))) {
       thread.replies.set(reply.id, reply);
       if (!scanned.isComplete) continue;
@@ -93,7 +94,11 @@ async function followKeyring(scanned) {
       for (const thread of scanned.threads.values()) await fetchReplies(scanned, thread);
       const { catching_up: isCatchingUp } = await fetchJSON('GET', '/v1/status', scanned.options);
       scanned.isComplete = true;
-      text = isCatchingUp ? 'Treecast is still fetching what it missed.' : scanned.threads.size ? '' : 'This computer stores no tip or question of this keyring.';
+      text = [
+        !scanned.threads.size && 'This computer stores no tip or question of this keyring.',
+        isCatchingUp && 'Treecast is still fetching what it missed.',
+        scanned.missingUntil && `Replies from before ${new Date(scanned.missingUntil).toLocaleString()} may be missing here.`,
+      ].filter(Boolean).join(' ');
     } catch (error) {
       if (error.code === 'unknown_cursor') [scanned, ...scanned.threads.values()].forEach((reader) => delete reader.cursor); // The log is new.
       text = describeError(error);
@@ -107,7 +112,7 @@ async function followKeyring(scanned) {
 function handleKeyringChange() {
   keyring?.controller.abort();
   const [passphrase, controller] = [getPassphrase(), new AbortController()];
-  keyring = passphrase && { passphrase, controller, options: { signal: controller.signal, timeoutMs: SCAN_TIMEOUT_MS }, threads: new Map() };
+  keyring = passphrase && { passphrase, controller, options: { signal: controller.signal, timeoutMs: SCAN_TIMEOUT_MS }, threads: new Map(), missingUntil: '' };
   showText(note, 'Searching…');
   renderList();
   if (keyring) followKeyring(keyring);
