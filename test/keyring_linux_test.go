@@ -215,6 +215,12 @@ func TestInboxNotifiesOfAQuestionUntilTheKeyringIsLocked(t *testing.T) {
 	f.activateControl("#show-keyring")
 	f.waitForText("#keyring-entries", "1 question, 1 new")
 	f.checkOnScreen(".open-tip")
+	evaluateScript[chromedp.Void](f.browser, `window.buttons = [...document.querySelectorAll('.open-tip')], undefined`)
+	_, err = f.desk.Client.Broadcast(f.testCtx, client.Submission{Kind: client.KindQuestion, To: entries[0].ID, Payload: []byte("a second question")})
+	checkNoError(t, err)
+	if f.waitForText("#keyring-entries", "2 questions"); !evaluateScript[bool](f.browser, `buttons.every((button) => button.isConnected)`) {
+		t.Error("a new question has replaced a button, which may have had the focus")
+	}
 	f.activateControl("#lock-keyring")
 	waitUntil(f.testCtx, t, "the page has no entry", func() bool {
 		return evaluateScript[string](f.browser, `document.getElementById('keyring-entries').textContent`) == ""

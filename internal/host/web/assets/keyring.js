@@ -10,6 +10,8 @@ export const SCAN_TIMEOUT_MS = 60_000;
 const [dialog, outcome] = ['unlock-dialog', 'unlock-outcome'].map(getElement);
 const listeners = [];
 let passphrase;
+// It ends the wait of requirePassphrase.
+let resolveRequest;
 
 const normalizeWords = (text) => text.toLowerCase().replace(/\P{L}+/gu, ' ').trim();
 
@@ -30,11 +32,16 @@ export async function requirePassphrase() {
   if (passphrase || dialog.open) return passphrase;
   dialog.showModal();
   getElement('passphrase').focus();
-  await new Promise((resolve) => dialog.addEventListener('close', resolve, { once: true }));
+  await new Promise((resolve) => { resolveRequest = resolve; });
+  return passphrase;
+}
+
+function closeDialog() {
+  dialog.close();
   resetField('passphrase');
   showText(getElement('new-passphrase'), '');
   showText(outcome, '');
-  return passphrase;
+  resolveRequest();
 }
 
 async function unlockKeyring() {
@@ -46,7 +53,7 @@ async function unlockKeyring() {
     await fetchJSON('GET', '/v1/keyring', { query: { after }, headers: { 'Treecast-Passphrase': typed }, timeoutMs: SCAN_TIMEOUT_MS });
     if (!dialog.open) return;
     setPassphrase(typed);
-    dialog.close();
+    closeDialog();
   } catch (error) {
     showText(outcome, describeInputError(error));
   }
@@ -69,5 +76,7 @@ export function startKeyring() {
     unlockKeyring();
   };
   getElement('create-keyring').onclick = createKeyring;
-  getElement('cancel-unlock').onclick = () => dialog.close();
+  getElement('cancel-unlock').onclick = dialog.oncancel = closeDialog;
+  // The close event comes a frame later, when the dialog may be open again.
+  dialog.onclose = () => { if (!dialog.open) closeDialog(); };
 }

@@ -45,31 +45,30 @@ async function fetchReplies(scanned, thread) {
   if (authorKey && dialog.open) thread.entry.status = (await fetchJSON('GET', `/v1/authors/${authorKey}`, scanned.options)).status;
 }
 
-function createTipNodes(thread) {
-  const { entry, replies, newCount } = thread;
-  const state = entry.pending ? ', not delivered yet' : entry.status ? `, ${entry.status}` : '';
+// The button outlasts every change, because its user may have focused or be pressing it.
+function renderTip(thread) {
+  const { entry, replies, newCount, element } = thread;
   const openTip = () => {
     thread.newCount = 0;
     renderList();
-    openAuthorDialog(entry);
+    openAuthorDialog(thread.entry);
   };
-  return [
-    createElement('strong', {}, `Your tip${formatTime(entry)}${state}`),
-    createElement('blockquote', { className: 'tip-text quotation' }, ...(entry.id ? createPayloadNodes(entry) : ['This computer no longer has its text.'])),
-    createElement('div', { className: 'row' },
-      createElement('button', { className: 'open-tip', onclick: openTip }, 'Answer, correct or retract…'),
-      `${formatCount(replies.size, 'question')}${newCount ? `, ${newCount} new` : ''}`),
-  ];
+  if (!element.hasChildNodes()) {
+    element.append(createElement('strong'), createElement('blockquote', { className: 'tip-text quotation' }),
+      createElement('div', { className: 'row' }, createElement('button', { className: 'open-tip', onclick: openTip }, 'Answer, correct or retract…'), createElement('span')));
+  }
+  const [heading, quotation, row] = element.children;
+  showText(heading, `Your tip${formatTime(entry)}${entry.pending ? ', not delivered yet' : entry.status ? `, ${entry.status}` : ''}`);
+  quotation.replaceChildren(...(entry.id ? createPayloadNodes(entry) : ['This computer no longer has its text.']));
+  showText(row.lastChild, `${formatCount(replies.size, 'question')}${newCount ? `, ${newCount} new` : ''}`);
 }
 
 const formatTime = (entry) => (entry.received_at ? ` of ${new Date(entry.received_at).toLocaleString()}` : '');
 
-const createQuestionNodes = ({ entry, replies, newCount }) => [
+const renderQuestion = ({ entry, replies, newCount, element }) => element.replaceChildren(
   createElement('strong', {}, `Your question${formatTime(entry)}${!replies.size ? ', not answered yet' : newCount ? `, ${formatCount(newCount, 'new answer')}` : ''}`),
-  createElement('ul', {}, ...[...replies.values()].map(createReplyElement)),
-];
+  createElement('ul', {}, ...[...replies.values()].map(createReplyElement)));
 
-// Replaces only the items that have changed, so that the others keep the focus.
 function renderList() {
   const threads = [...keyring?.threads.values() ?? []];
   const newCount = threads.reduce((sum, thread) => sum + thread.newCount, 0);
@@ -77,7 +76,7 @@ function renderList() {
   const elements = !dialog.open ? [] : threads.map((thread) => {
     const version = JSON.stringify([thread.entry, thread.replies.size, thread.newCount]);
     thread.element ??= createElement('li');
-    if (thread.version !== version) thread.element.replaceChildren(...(thread.entry.kind === 'tip' ? createTipNodes : createQuestionNodes)(thread));
+    if (thread.version !== version) (thread.entry.kind === 'tip' ? renderTip : renderQuestion)(thread);
     thread.version = version;
     return thread.element;
   });
