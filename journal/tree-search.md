@@ -81,3 +81,11 @@ The same tree keeps P4 from 250 desks on, with conversations of 6 tips, bursts o
 sends almost 5% of the tips. The deferral is not capped. A cap of 7.2 hours would hide a tip among 18 returning desks instead of 72, so it can take 29 hours.
 
 Smaller networks keep the short plain tree, which is only a set of parameters. Without a monitor, and with 30% of the relays failing, 39% of its attempts arrive against 7%.
+
+## Results
+
+Among 3,000 simulated peers, with seed 560003, the median and the p99 of `peak` went from 3.2 and 7.3 s to 3.1 and 4.0 s. That includes [split trees](series-budget.md) and stripes, which we did not measure apart.
+Among 1,000 desks the skips still exceed 1%, so the p99 is a retry. Even 16 root cells and 7 copies would need 0.8%.
+
+[The manual](../docs/results.md#anonymity) has the scripted attacks. They name about half as many senders as the model permits. The checker's criterion, an upper end within 5%, needs over 400 channels of each length at 3%,
+and the budget ends many channels early. So `quiet` fails it at 14 tips with 3.0% (5.4), and several rare lengths and retried shares are undecided. The retried tips of `poor-links`, at 3.6% (7.7), most need a larger sample: no skip covers a desk's own late rounds.
