@@ -54,7 +54,7 @@ type Outbox struct {
 	// OmittedCount later ones exceed the response's limit.
 	OmittedCount int `json:"omitted_count,omitzero"`
 	// IsSinceStart: the list lacks a pending tip from before the node's start. That applies to the api_token
-	// while a named token may send, because the disk does not say whose they are.
+	// once the desk has had a named token, because the disk does not say whose they are.
 	IsSinceStart bool `json:"is_since_start,omitzero"`
 }
 

@@ -33,7 +33,8 @@ The list needed no new stored field, because each record has had an opaque owner
 |---|---|
 | Mark its tips with a stored key | The disk tells its tips from a named token's |
 | List all earlier tips | `api_token` reads a colleague's text |
-| **List them only while no named token may send** | Nothing, unless a token has been revoked with a pending tip |
+| List them only while no named token may send | `api_token` revokes a colleague's token, and then reads the text. An independent review found that |
+| **List them only if the desk has never had a named token** | Nothing |
 
 ## The queue
 

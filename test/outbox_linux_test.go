@@ -113,12 +113,18 @@ func TestEachTokenListsItsQueuedTipsAcrossARestart(t *testing.T) {
 	if list := waitForOutbox(ctx, t, desk.Client); !list.IsSinceStart {
 		t.Error("the api_token's list has IsSinceStart false")
 	}
+	checkNoError(t, desk.Client.RevokeToken(ctx, "first"))
 	later := queueTip(ctx, t, senders[1], "after the restart")
 	waitForOutbox(ctx, t, senders[1], "offline after the restart")
-	restoreLink()
-	for _, sender := range senders {
-		waitForOutbox(ctx, t, sender)
+	checkNoError(t, desk.Client.RevokeToken(ctx, "second"))
+	if list, err := desk.Client.ListOutbox(ctx); err != nil || len(list.Broadcasts) > 0 {
+		t.Errorf("after the revocations, the api_token's list is %+v with the error %v; expected no tip", list, err)
 	}
+	restoreLink()
+	waitUntil(ctx, t, "no tip is pending", func() bool {
+		status, err := desk.Client.GetStatus(ctx)
+		return err == nil && status.PendingCount == 0
+	})
 	payloadSet{kept.ID: "kept", own.ID: "own", later.ID: "after the restart"}.checkDeliveries(ctx, t, cluster.Nodes)
 }
 

@@ -3,10 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
+	"os"
 
 	"treecast/client"
 	"treecast/internal/core/outbox"
@@ -19,14 +21,7 @@ const maxOutboxEntryCount = 256
 func (handler *handler) serveOutbox(writer http.ResponseWriter, request *http.Request, _ url.Values) error {
 	ctx, key := request.Context(), getCaller(request.Context()).namespace
 	list := client.Outbox{Broadcasts: []client.OutboxEntry{}}
-	isShared := false
-	if key == nil {
-		records, err := handler.auth.tokens.listRecords()
-		if err != nil {
-			return err
-		}
-		isShared = slices.ContainsFunc(records, func(record *tokenRecord) bool { return slices.Contains(record.Scopes, client.ScopeSend) })
-	}
+	isShared := handler.auth.tokens.mayHaveHadToken()
 	all, err := handler.backend.ListProgress(ctx)
 	if err != nil {
 		return err
@@ -44,6 +39,12 @@ func (handler *handler) serveOutbox(writer http.ResponseWriter, request *http.Re
 	}
 	writeJSON(writer, http.StatusOK, list)
 	return nil
+}
+
+// mayHaveHadToken covers revoked tokens, whose tips can still be pending. Only their directory remains of them.
+func (table *tokenTable) mayHaveHadToken() bool {
+	_, err := os.Stat(table.directory)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (handler *handler) convertProgress(progress outbox.Progress) client.OutboxEntry {
