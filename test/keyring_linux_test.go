@@ -99,7 +99,7 @@ func TestKeyringCommandsKeepAConversationAcrossRestartsAndDesks(t *testing.T) {
 	sendMessage(sender, "answer", senderFlag, questionID, conversationAnswer)
 	waitForReply(editor, editorFlag, conversationAnswer)
 	checkCommandRefusal(ctx, t, sender, "reserved for a correction", "answer", senderFlag, questionID, "a second answer")
-	checkCommandRefusal(ctx, t, sender, "contains the keyring's passphrase", "correct", senderFlag, "--tip", tipID, passphrases[0])
+	checkCommandRefusal(ctx, t, sender, "contains a keyring's passphrase", "correct", senderFlag, "--tip", tipID, passphrases[0])
 	checkCommandRefusal(ctx, t, sender, "stores 0 tips of the keyring", "retract", editorFlag, "--tip", tipID)
 	checkCommandRefusal(ctx, t, sender, "at least 8 digits", "retract", senderFlag)
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"treecast/client"
-	"treecast/internal/host/conversation"
 	"treecast/internal/host/wait"
 )
 
@@ -59,9 +58,7 @@ func (flag *TipSecretFlag) readTipFile(config *ConfigFlag, findTip func(keyringS
 			return secretFile{}, err
 		}
 		fmt.Fprintln(os.Stderr, describeKeyringEntry(entry))
-		file, err := parseSecretFile([]byte(formatSecretFile(entry)))
-		file.passphrase = session.passphrase
-		return file, err
+		return parseSecretFile([]byte(formatSecretFile(entry)))
 	}
 	file, err := readSecretFile(flag.SecretFile)
 	if err == nil && file.isForQuestion {
@@ -73,11 +70,6 @@ func (flag *TipSecretFlag) readTipFile(config *ConfigFlag, findTip func(keyringS
 func (command *BroadcastFlags) broadcastAsAuthor(file secretFile, text *string, submission client.Submission) (err error) {
 	if text != nil || submission.Kind != client.KindRetraction {
 		if submission.Payload, err = readPayload(text); err != nil {
-			return err
-		}
-	}
-	if keyring, err := conversation.ParsePassphrase(file.passphrase); err == nil {
-		if err := keyring.CheckText(submission.Payload); err != nil {
 			return err
 		}
 	}

@@ -44,8 +44,6 @@ var retractedLine = regexp.MustCompile(retractedLabel + `(?: ([0-9a-f]{8})\b)?`)
 type secretFile struct {
 	path, content string
 	secret        client.Secret
-	// passphrase is set instead of path for the tip of a keyring.
-	passphrase    client.Passphrase
 	tipID         string
 	linkedCount   int
 	lastRevision  int

@@ -18,6 +18,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"treecast/client"
+	"treecast/internal/host/conversation"
 	"treecast/internal/host/invisible"
 )
 
@@ -310,7 +311,7 @@ func checkPayload(payload []byte) error {
 	case secretPattern.Match(payload):
 		return errors.New("the payload contains a secret, with which any reader could read its replies and retract its tip; pass it only with --secret-file")
 	}
-	return nil
+	return conversation.CheckText(payload)
 }
 
 // printReceipt ignores output errors: the exit code must describe the broadcast.

@@ -74,10 +74,8 @@ func (log *Log) NewDraft(ctx context.Context, request Request, submission *outbo
 	if len(request.Text) > maxSize {
 		return nil, newError(client.CodePayloadTooLarge, "the payload has %d bytes; the limit is %d for this %s", len(request.Text), maxSize, request.Kind)
 	}
-	if request.Keyring != nil {
-		if err := request.Keyring.CheckText(request.Text); err != nil {
-			return nil, err
-		}
+	if err := CheckText(request.Text); err != nil {
+		return nil, err
 	}
 	err := draft.readInputs(ctx)
 	submission.Payload, submission.IsLinked, submission.IsSigned = draft.buildIdentity(), true, draft.IsSigned

@@ -55,7 +55,10 @@ func TestPassphraseToleratesItsFormAndNamesATypingError(t *testing.T) {
 			t.Errorf("%q gives the error %v; expected %q", text, err, expected)
 		}
 	}
-	newFixture(t).checkRefusal(Request{Kind: client.KindTip, Keyring: &keyring, Text: []byte("pasted: " + saved + " by accident")}, client.CodeInvalidRequest)
+	for _, kind := range []client.Kind{client.KindTip, client.KindAnswer, client.KindCorrection, client.KindRetraction} {
+		newFixture(t).checkRefusal(Request{Kind: kind, Secret: new(drawSecret()), Text: []byte("pasted: " + saved + " by accident")}, client.CodeInvalidRequest)
+	}
+	checkNoError(t, CheckText([]byte(strings.Repeat("abacus ", 100))))
 }
 
 // A change of the derivation would lose every keyring.
@@ -70,7 +73,7 @@ func TestKeyringDerivationIsStable(t *testing.T) {
 func FuzzParsePassphrase(f *testing.F) {
 	f.Add(string(DrawPassphrase()))
 	f.Fuzz(func(t *testing.T, text string) {
-		if keyring, err := ParsePassphrase(client.Passphrase(text)); err == nil && keyring.CheckText([]byte(text)) == nil {
+		if _, err := ParsePassphrase(client.Passphrase(text)); err == nil && CheckText([]byte(text)) == nil {
 			t.Errorf("the passphrase %q can be sent as a text", text)
 		}
 	})

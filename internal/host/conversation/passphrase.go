@@ -34,6 +34,11 @@ var listWords = sync.OnceValue(func() (words []string) {
 	return words
 })
 
+func isListed(word string) bool {
+	_, exists := slices.BinarySearch(listWords(), word)
+	return exists
+}
+
 func splitWords(text string) []string {
 	return strings.FieldsFunc(strings.ToLower(text), func(character rune) bool { return !unicode.IsLetter(character) })
 }
@@ -64,7 +69,7 @@ func ParsePassphrase(text client.Passphrase) (Keyring, error) {
 		return Keyring{}, fmt.Errorf("the passphrase has %d words; expected the %d that Treecast has generated", len(words), passphraseWordCount)
 	}
 	for index, word := range words {
-		if _, isListed := slices.BinarySearch(listWords(), word); !isListed {
+		if !isListed(word) {
 			return Keyring{}, fmt.Errorf("word %d of the passphrase is mistyped", index+1)
 		}
 	}
@@ -74,11 +79,15 @@ func ParsePassphrase(text client.Passphrase) (Keyring, error) {
 	return Keyring{}, errors.New("the passphrase has a wrong word or the wrong order, or Treecast has not generated it")
 }
 
-// CheckText refuses a text that contains the keyring's passphrase.
-func (keyring Keyring) CheckText(text []byte) error {
-	for words := splitWords(string(text)); len(words) >= passphraseWordCount; words = words[1:] {
-		if newKeyring(words[:passphraseWordCount]) == keyring {
-			return newError(client.CodeInvalidRequest, "the text contains the keyring's passphrase, with which any reader could link and retract its tips")
+// CheckText refuses a text that contains the passphrase of any keyring.
+func CheckText(text []byte) error {
+	words, listedCount := splitWords(string(text)), 0
+	for index, word := range words {
+		if listedCount++; !isListed(word) {
+			listedCount = 0
+		}
+		if listedCount >= passphraseWordCount && newKeyring(words[index+1-passphraseWordCount:index+1]).hasValidChecksum() {
+			return newError(client.CodeInvalidRequest, "the text contains a keyring's passphrase, with which any reader could link and retract its tips")
 		}
 	}
 	return nil
