@@ -90,6 +90,9 @@ False promises first ended the trees for good, at 1.5 s. Honest nodes passed the
 
 Part of that 1.5 s was my own bug: a repaired tip waited for the next round's deferred sync.
 
+A public tip now leaves a desk whose TCP is cut, because it goes to the entry relays as datagrams. If the cut outlasts the history, it ends as *listed* instead of accepted.
+The three fault tests that cut TCP for that long therefore run without stripes.
+
 ## CPU time did not fall
 
 `treecast-lab cost` ran both versions at once on three cores each, with 20% withholding and 10% offline, before the last changes to the syncs.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/format/roster"
 	"treecast/internal/testutil/networktest"
 )
 
@@ -13,9 +14,9 @@ import (
 func TestMinorityAcceptsNothing(t *testing.T) {
 	const reset = "tcp flags & rst == 0 reject with tcp reset"
 	networktest.RunScenarios(t, []Scenario{
-		{Name: "TCPResetAt8Of24", Spec: Spec{Relays: 24, History: 30 * second}, Run: cutTCPBeyondHistory(8, reset)},
-		{Name: "TCPResetAt12Of25", Spec: Spec{Relays: 25, History: 30 * second}, IsLong: true, Run: cutTCPBeyondHistory(12, reset)},
-		{Name: "TCPDroppedAt20Of60", Spec: Spec{Relays: 60, History: 30 * second}, IsLong: true, Run: cutTCPBeyondHistory(20, "drop")},
+		{Name: "TCPResetAt8Of24", Spec: Spec{Relays: 24, History: 30 * second, EditParameters: disableStripes}, Run: cutTCPBeyondHistory(8, reset)},
+		{Name: "TCPResetAt12Of25", Spec: Spec{Relays: 25, History: 30 * second, EditParameters: disableStripes}, IsLong: true, Run: cutTCPBeyondHistory(12, reset)},
+		{Name: "TCPDroppedAt20Of60", Spec: Spec{Relays: 60, History: 30 * second, EditParameters: disableStripes}, IsLong: true, Run: cutTCPBeyondHistory(20, "drop")},
 		{Name: "TCPDroppedAroundMostNeighbors", Spec: Spec{Relays: 20}, Run: func(network *Network, nodes Group) {
 			sender := nodes[19]
 			sender.Broadcast(single)
@@ -84,6 +85,9 @@ func submitAtIntervals(senders Group, count int, interval time.Duration) Tips {
 	})
 	return senders[0].Network.ListTips(start).SelectStored()
 }
+
+// disableStripes keeps public tips within a cut of TCP. Entry relays would get them as datagrams, and the floor would pass their listings.
+func disableStripes(parameters *roster.Parameters) { parameters.StripeCount = 0 }
 
 func cutTCPBeyondHistory(minorityCount int, statement string) func(*Network, Group) {
 	return func(network *Network, nodes Group) {
