@@ -55,7 +55,7 @@ func TestMain(m *testing.M) {
 // runTimedNode runs the product's daemon with the cover of largeMemberCount members, and then writes timedCore.tickDurations.
 func runTimedNode(configFile string) error {
 	tuning.TuneRuntime()
-	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
 	defer cancel()
 	timed := &timedCore{tickDurations: map[uint64]time.Duration{}, leak: plantedLeak(os.Getenv(leakVariable))}
 	err := desk.Run(ctx, configFile, daemon.Options{WrapCore: func(unused node.Core, config node.Config) node.Core {
