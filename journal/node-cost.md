@@ -286,3 +286,90 @@ On four cores, 28 nodes per core kept the full pace and lost no cells, with the 
 The only saturated 150 ms of a round began 0.3 s after the release, when the nodes commit and stream its tips.
 
 Reaching 0.65 would take vector X25519 for seals and peels (about 13%), gossip in fewer frames (15% in a study of stripes), and more than either from items of 1 to 2% each.
+
+## Seventh pass: the roofline, and packets
+
+The aim was again 0.65 of d30afc45. **It is missed: the ratio is 1.12.** These are three alternating runs of 30 s with 32 nodes on eight cores, while other processes used the rest of the machine.
+`fe90c6fc` also has the stripes, the outbound relays and 12 root cells.
+
+| | d30afc45 | `fe90c6fc` | Ratio of the medians |
+|---|---|---|---|
+| 200 tips/s, % of a core | 2.85, 2.71, 2.59 | 3.21, 2.85, 3.02 | 1.12 |
+| No tips, at the full pace | 1.25, 1.08, 1.08 | 1.60, 1.47, 1.50 | 1.39 |
+| Wake-ups; frames; cells a second | 235; 101; 11 | 202; 72; 40 | |
+| Release to 99%: p50 and p99, s | 0.49, 0.71 | 0.71, 0.85 | |
+
+`treecast-lab cost` now turns the archive off, which took 4% of the profile among 32 nodes and holds a 1,700th of the tips among 50,000. With it, and before the stripes, the ratio was 1.25.
+Two costs of a small network remain in the figure. Each node sends and receives about 18 releases a second, and answers about 42 polls of the directories, which d30afc45 does too. I estimate each at 4 to 5%.
+The comparison with GossipSub and the load in channels were not repeated.
+
+### The floor
+
+The second column is the profile of a node with stripes on a busy machine, without the archive. The floors are calculated from timings with hot caches: 26 µs for an X25519 product, 9.4 for a key, and 2.4 to hash a body.
+
+| Work | Share | At 3.0% of a core, ms/s | Floor, ms/s | The floor counts |
+|---|---|---|---|---|
+| Onion | 15% | 4.4 | 3.5 | 68 seals, 27 opens and 120 layers |
+| Datagrams, with the kernel | 12% | 3.6 | 1.3 | 38 cells at 30 µs and 20 small packets |
+| TCP, TLS, parsing and hashing | 15% | 4.5 | 2.3 | 200 tips at 6 µs and 72 frames at 15 µs |
+| Gossip, inbox, signatures and the rest of the core | 14% | 4.2 | 1.2 | 12 signatures, and 4 µs per tip |
+| Disk | 14% | 4.2 | 1.4 | 5 syncs and 0.9 MB |
+| API stream | 4% | 1.3 | 0.7 | 1.1 MB encoded and encrypted |
+| Wake-ups: scheduler, monitor thread and driver | 21% | 6.2 | 1.2 | 60 at 20 µs |
+| Garbage collection and other | 5% | 1.6 | 0 | |
+| **Node** | | **30** | **11.6** | |
+
+The target of 17.6 ms is 1.5 times that floor. Outside the onion the measured time is 2 to 5 times the floor, mainly because a node works in bursts of some hundred microseconds on caches that other
+processes have emptied. On a saturated host X25519 takes a fifth to a quarter of all CPU time, probably because two threads of one core share its multiplier.
+
+### Kept
+
+Variants ran at the same time on five shared cores, with 20 to 32 nodes each. Two runs of one build differ by up to 2%, mostly through the cells that the measured nodes happen to mix, so the counts are the better evidence.
+
+| Change | Commit | Own gain | Price |
+|---|---|---|---|
+| Ten polling loops share one timer event | `62ccba88` | 1.7%, and 10 wake-ups a second | |
+| A tick that only paces cells skips the rest of the core | `059f7f36` | 3%, of which 1% from fewer cells in that run | |
+| Huge pages for the code and the initial heap | `d2121cda` | About 2% each | 1 MiB, and all code is resident |
+| Reused buffers and ciphers for datagrams | `76fdc5ae` | 1%, and 300 allocations a second | |
+| All of the above, with the next two | | 6 and 7% in two runs, less than their sum | |
+| One acknowledgment per first hop and 16 rounds | `51f6f5aa` | 11 packets a second become 2, by calculation | A late round counts after 19 s instead of 2 |
+| A child's cells share a jumbo datagram | `67fbdb17` | About 5 packets a second, by calculation | Needs an MTU above 11,000 |
+| One key agreement per first hop and 64 rounds | `43fab2fe` | 14% of X25519's samples, or 1.9% of a node. The totals did not differ | A desk's memory opens its last first layers |
+| Mixed headers written once a second | `329368bb` | 14 wake-ups a second, and 1 to 2% | A kill loses the last second of them |
+| No TCP acknowledgment at a read | `520d90ba` | 232 segments a second become 216, with the API's and the directories' | |
+| **Cells before links** | `fe90c6fc` | See below | Frames wait up to 200 ms on a saturated host |
+
+All nodes of a host handle a round's gossip at once, and the driver read its links before it sent due cells. It now leaves them unread while cells are due within the duration of a recent read.
+With 28 nodes on one core and no stride, 16 runs of each build had a mean of 0.56 and 0.26 late cells a second, and a slot extension of 76 and 37 ms. With 25 nodes there was no clear difference.
+
+### Tried or considered, and not kept
+
+| Option | Result |
+|---|---|
+| `O_DIRECT` for the log | 0.6% better in one run, and 5% worse in another |
+| `GOMAXPROCS=1`, as a bound on what threads cost | 3% |
+| Scheduler slices of 0.1 or 0.3 ms, so that cells wait less | A quarter more context switches, and no fewer late cells |
+| No quick acknowledgments on every link at every poll | 6 segments fewer than the kept form, for 4% more CPU time |
+| Other groups: FourQ, P-256, and voi's Edwards form | 32, 40 and 26 µs against 26 |
+| Stored pair keys | Not built. Pools now last 256 rounds, so a relay has few peers. Their derivation is 0.1% of the profile among 1,000 |
+| Keeping the agreements of unused stems | Not built. It would halve the seals, but a busy sender's CPU time would show. A constant refill that covers a tip in every round saves only a fifth of them |
+| Polling slowly between a round's bursts | Not built: about 8 wake-ups a second, for 15 ms of latency |
+
+**Wrong guesses.** I expected the stripes to save 15%, as in the study. They replace 50 frames a second by about 22 ticks that wait for the uplink, and by more syncs, and the ratio did not fall.
+I also expected the merged timers to save twice as much.
+
+### 1,000 processes
+
+Each cell is one run of `one-machine-dropping.toml` on 32 cores whose memory had been touched before: the median and p99 in seconds, and in parentheses the core-seconds that the hypervisor withheld.
+The last three rows ran without `require_recovery`, which only prolongs the drain. No run lost, repeated or corrupted a delivery.
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before the stripes | 8.0, 27.5 (96) | 5.9, 22.0 (4) | 5.1, 17.6 (5) |
+| `4fc9244e` | 11.7, 37 (1,549) | 29.9, 100 (1,848) | 8.5, 27.8 (232) |
+| That with cells before links | 15.2, 49 (1,944) | 12.9, 52 (835) | 4.3, 21.6 (189) |
+| `fe90c6fc`, whose stripes also yield to cells | 4.2, 14.6 (3) | 4.1, 11.5 (13) | |
+
+Cover takes 15 to 17 cores and the load 24 to 30. **What stands in the way** is 12 root cells and 6 whole stems per second at each desk, 70 wake-ups of the loop, and gossip that all nodes of a host do at once.
+The next steps are fewer checkpoints and control frames, vector X25519 from a library, and a limit on a desk's sustained tips, with which a stock of stems could be refilled at half the rate.

@@ -33,6 +33,9 @@ one wake-up per round. The signal now lasts until the tick's output has left.
 Eight later runs with 6,512 trees all passed, and both controls were found. The tip's slope was +5 ± 6 µs, from -34 to +46 in single runs. The machine was
 saturated, so that fits zero but does not rule out the earlier 15 µs. Only a unit test of the driver shows the padding exactly. The receipt's +138 µs did not recur.
 
+Eighteen further runs of `d2121cda` and its successors, with 5,900 trees on a machine that was not saturated, all passed. Their pooled slope for the tip was -12 ± 4 µs. That
+excludes the earlier +15 µs, but it is 2.8 standard errors from zero. The submission in the previous round may be its cause, which was not tested. One run of `fe90c6fc` with 595 trees passed, and found both controls.
+
 **Not covered.**
 
 - A host that needs over 2 ms for the tick is not padded. Neither is a round whose bitmap changed after its planning, which takes 4 ms.
