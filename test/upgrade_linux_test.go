@@ -121,7 +121,8 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	}
 	operator.stop()
 	operator.setFirewall("output", "")
-	operator.start(operatorArguments...)
+	// The rounds of the large tree below need a delay of over 3 s.
+	operator.start(append(slices.Clone(operatorArguments), "--activation-delay", "4s")...)
 	sendTip(sender, "channel tip 2", "--channel", "story")
 	sendTip(relays[0], "tip of the new majority")
 	relays[6].waitForStatus("is not ready", func(status client.Status) bool { return !status.IsReady })
