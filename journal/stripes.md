@@ -91,7 +91,7 @@ False promises first ended the trees for good, at 1.5 s. Honest nodes passed the
 Part of that 1.5 s was my own bug: a repaired tip waited for the next round's deferred sync.
 
 A public tip now leaves a desk whose TCP is cut, because it goes to the entry relays as datagrams. If the cut outlasts the history, it ends as *listed* instead of accepted.
-The three fault tests that cut TCP for that long therefore run without stripes.
+The three fault tests that cut TCP for that long therefore run without stripes. A fourth has them, and requires that the majority delivers every such tip.
 
 ## CPU time did not fall
 

@@ -147,7 +147,6 @@ func checkUpgrade(t *testing.T, segment *segment, operatorOrder string) {
 	// A large network gets this tree by default.
 	large := roster.NewDefaultParameters(roster.MinAnonymousMemberCount)
 	large.MaxChannelLength = roster.NewDefaultParameters(1 + len(desks)).MaxChannelLength
-	large.RoundMs = 925 // The operator's activation delay of 3 s must cover three rounds.
 	document, err := toml.Marshal(large)
 	checkNoError(t, err)
 	assignments := strings.Fields(strings.ReplaceAll(string(document), " ", ""))

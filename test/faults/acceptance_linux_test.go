@@ -17,6 +17,23 @@ func TestMinorityAcceptsNothing(t *testing.T) {
 		{Name: "TCPResetAt8Of24", Spec: Spec{Relays: 24, History: 30 * second, EditParameters: disableStripes}, Run: cutTCPBeyondHistory(8, reset)},
 		{Name: "TCPResetAt12Of25", Spec: Spec{Relays: 25, History: 30 * second, EditParameters: disableStripes}, IsLong: true, Run: cutTCPBeyondHistory(12, reset)},
 		{Name: "TCPDroppedAt20Of60", Spec: Spec{Relays: 60, History: 30 * second, EditParameters: disableStripes}, IsLong: true, Run: cutTCPBeyondHistory(20, "drop")},
+		// Entry relays get the minority's public tips as datagrams. The majority must deliver them, and the floor may pass their listings.
+		{Name: "TCPResetAt8Of24WithStripes", Spec: Spec{Relays: 24, History: 30 * second}, Run: func(network *Network, nodes Group) {
+			majority, minority := nodes[:16], nodes[16:]
+			nodes.WaitForTips(deliveryTimeout, nodes[1].Broadcast(single))
+			network.Partition(minority, tcp, reset)
+			tips := submitAtIntervals(minority, 5, 200*time.Millisecond)
+			network.CheckPending(50*second, tips...)
+			for _, tip := range tips {
+				tip.AllowFailure() // The check below permits only the state listed.
+			}
+			network.Heal()
+			nodes.WaitUntilReady(setupTimeout)
+			minority[0].Broadcast(single)
+			network.WaitUntilSettled(setupTimeout, tips...)
+			network.Check(len(tips.Select(client.StateAccepted, client.StateListed)) == len(tips), "a tip is neither accepted nor listed")
+			majority.WaitForTips(deliveryTimeout, tips...)
+		}},
 		{Name: "TCPDroppedAroundMostNeighbors", Spec: Spec{Relays: 20}, Run: func(network *Network, nodes Group) {
 			sender := nodes[19]
 			sender.Broadcast(single)
