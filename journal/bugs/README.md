@@ -61,6 +61,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`revoke` exited with 0 in a minority while the directory node was catching up](catching-up-hides-minority.md)
 - [A minority released its roster to new relays while the directory node was catching up](catching-up-releases-roster.md)
 - [Long chained channels "broke" P5](chained-channel-false-violation.md)
+- [Open: a changed watch counts the backfilled matches of its earlier query](changed-watch-counts-old-backfill.md)
 - [Each tip of a channel could spend the channel's whole budget of amendments](channel-budget-is-spent-twice.md)
 - [The status after a start showed a colleague's open channel](channel-check-shows-open-channel.md)
 - [After 32,768 channel gaps, a desk stopped delivering](channel-gap-limit-blocks-node.md)

@@ -13,6 +13,7 @@ import (
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
 	"treecast/internal/host/watchkeeper"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/require"
 )
 
@@ -68,6 +69,23 @@ func TestBackfillIsReadOnceAndApartFromTheLog(t *testing.T) {
 	require.Equal(t, "the log is empty", err == nil && len(page.Entries) == 0, true)
 	_, err = fixture.client.ReadBackfill(t.Context(), page.NextCursor, client.Filter{}, nil)
 	require.Equal(t, "the error for a cursor of the log", client.GetErrorCode(err), client.CodeInvalidRequest)
+}
+
+func TestChangedWatchCountsOnlyBackfilledMatchesOfItsQuery(t *testing.T) {
+	fixture := newFixture(t, &fakeBackend{})
+	keeper := fixture.startKeeper()
+	requireNoError(t, fixture.client.PutWatch(t.Context(), "a", "port"))
+	backfillTexts(t, keeper, "port", "port dock")
+	requireNoError(t, fixture.client.PutWatch(t.Context(), "a", "dock"))
+	texts, _ := fixture.readBackfillTexts(t, "", client.Filter{Watch: "a"})
+	require.Equal(t, "the watch's backfilled entries", texts, "port dock")
+	watches, err := fixture.client.ListWatches(t.Context())
+	requireNoError(t, err)
+	var violation error
+	if newCount := watches[0].NewCount; newCount != 1 {
+		violation = fmt.Errorf("new_count is %d; expected 1", newCount)
+	}
+	knownbug.ExpectFailure(t, "changed-watch-counts-old-backfill", violation)
 }
 
 func TestReaderBehindTheQuotaGetsAGapInTheBackfill(t *testing.T) {
