@@ -129,6 +129,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A tip could be delivered twice once every copy of its key was destroyed](destroyed-keys-duplicate-tips.md)
 - [`devnet` overwrote a real network's `operator.key`](devnet-overwrites-operator-key.md)
 - [`revoke` blamed a firewall just after new relays had taken over](diagnosis-outlasts-its-roster.md)
+- [While a small network's directories were down, a tip could take over a minute](directory-loss-delays-tips.md)
 - [A relay is excluded at 45% inbound UDP loss at the directory](directory-loss-excludes-relay.md)
 - [A directory that restarted with a fast clock postdated its log for good](directory-postdates-its-log.md)
 - [A second `rotate directory` destroyed the published key](directory-rotated-twice.md)

@@ -31,6 +31,18 @@ type panelEntry struct {
 	relay roster.Index
 	// gateways is empty unless relay is an outbound one. The first has forwarded its latest reply, or is random.
 	gateways []roster.Index
+	// answeredAt is the time of its latest reply, and missedAt that at which its latest unanswered probe was sent.
+	answeredAt, missedAt clock.Local
+}
+
+// ListUnreachable returns the relays of the panel that have sent no reply since their latest unanswered probe.
+func (prober *Prober) ListUnreachable() (relays []roster.Index) {
+	for _, entry := range prober.panel.entries {
+		if entry.missedAt > entry.answeredAt {
+			relays = append(relays, entry.relay)
+		}
+	}
+	return relays
 }
 
 // canHoldAll reports whether every result of drawRelay is uniform among the relays of members.
