@@ -36,3 +36,8 @@ What acceptance proves is unchanged. A paused node relies on no tip being listed
 - Both checkpoints are announced and then requested, which takes 1.5 round trips per hop. Pushing them would shorten the replication and permit a shorter delay, for more packets at every node.
 - A write at each acceptance's moment would save the remaining 0.5 s, but needs about three writes a second at every node instead of one.
 - The share of late nodes among 50,000 peers and on busy real hosts is not measured.
+
+## The estimator lagged
+
+`crash_time` still expected the earlier delay. In `controls/leave-on-accept.toml` it fell from 33 to 44% to between 9 and 20% on four seeds, and its positive control failed. With a single tip's own delay, it names 23% on the control's seed.
+Runs with stopping senders that were made in between may understate what it names.

@@ -77,8 +77,12 @@ func (a *analysis) addCrashes(total scores, sent *broadcast) {
 	countRounds := func(delayMs uint32) uint64 {
 		return uint64((a.TreeDuration() + roster.ToDuration(delayMs)) / a.RoundDuration())
 	}
+	acceptanceDelay := observation.AcceptanceDelay
+	if sent.predecessor == nil && !sent.hasSuccessor {
+		acceptanceDelay = observation.SingleAcceptanceDelay
+	}
 	// stops and starts extend a peer's uptime by a round at either end.
-	stopRound := sent.rounds[len(sent.rounds)-1] + countRounds(uint32(observation.AcceptanceDelay.Milliseconds())) + 2
+	stopRound := sent.rounds[len(sent.rounds)-1] + countRounds(uint32(acceptanceDelay.Milliseconds())) + 2
 	a.addCoincidences(total, a.stops, stopRound, stopRound+a.burstSpan)
 	// A starting node also waits for the longest tree of its earlier process.
 	round := sent.rounds[0]
