@@ -29,11 +29,13 @@ func TestMergeControls(t *testing.T) {
 	}{
 		"traces":          {"short-stem", "channel_intersection", "drop_pattern", nil},
 		"copy counts":     {"counted-merge", "channel_intersection", "drop_pattern", nil},
-		"cover ends":      {"early-thinning", "drop_pattern", "uptime", nil},
 		"failures":        {"two-root-cells", "joint_timer", "channel_intersection", nil},
 		"late root cells": {"poor-links", "joint_timer", "channel_intersection", nil},
 		"spared suspects": {"spared-suspects", "joint_timer", "channel_intersection", nil},
 		"missed ticks":    {"missed-ticks", "missed_tick", "late_copies", nil},
+		"cover ends": {"early-thinning", "drop_pattern", "uptime", func(edited *scenario.Scenario) {
+			edited.Phases[0].Duration *= 4
+		}},
 		"pairs after the merge": {"counted-merge", "channel_intersection", "drop_pattern", func(edited *scenario.Scenario) {
 			edited.Parameters.MergeLayer--
 		}},
