@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry has a bug's cause, its fix and its test. The [known issues](../../README.md#known-issues) list those that are open.
+Each entry has a bug's cause, its fix and its test. The [known issues](../../docs/known-issues.md) list those that are open.
 Many entries concern [the voting design](../why-voting-failed.md), whose code is gone.
 
 - [A sender failed its tips while it left an abandoned branch](abandoned-branch-fails-tips.md)

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the open bugs that README.md lists as expected to fail.
+// Package knownbug marks the tests of the open bugs that docs/known-issues.md lists as expected to fail.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, name string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("the open bug %s no longer shows; make this an ordinary test, and update README.md", name)
+		t.Errorf("the open bug %s no longer shows; make this an ordinary test, and update docs/known-issues.md", name)
 		return
 	}
 	t.Logf("expected failure (journal/bugs/%s.md): %v", name, violation)
