@@ -92,18 +92,18 @@ func hasTarget(pageByPath map[string]markdownPage, sourcePath string, link *url.
 	return exists && (link.Fragment == "" || slices.Contains(target.anchors, link.Fragment))
 }
 
-// A release archive has all of the documentation, so links that work in it also work in the repository.
+// A link must work in the repository and in a release archive, whose build removes the links to the journal.
 func TestDocumentationHasNoDeadLinks(t *testing.T) {
 	contents, err := os.ReadFile("../tools/release/contents")
 	checkNoError(t, err)
-	pageByPath := readPages(t, os.DirFS(".."), strings.Fields(string(contents)))
-	for _, name := range []string{"README.md", "CHANGELOG.md", "bench/README.md", "docs", "journal"} {
+	pageByPath := readPages(t, os.DirFS(".."), append(strings.Fields(string(contents)), "journal"))
+	for _, name := range []string{"README.md", "CHANGELOG.md", "bench/README.md", "docs"} {
 		if _, exists := pageByPath[name]; !exists {
 			t.Errorf("tools/release/contents lacks %s", name)
 		}
 	}
 	for _, link := range findDeadLinks(pageByPath) {
-		t.Errorf("%s has no target; expected a file within tools/release/contents, and one of its headings", link)
+		t.Errorf("%s has no target; expected a file within tools/release/contents or the journal, and one of its headings", link)
 	}
 }
 
