@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/format/shape"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/seedtest"
 )
 
 func newPairSchedule(t *testing.T, memberCount int) *schedule.Schedule {
@@ -97,17 +98,18 @@ func TestMemberCanFloodOnlyThreeFirstHopsPerRootCell(t *testing.T) {
 }
 
 func TestAbsentTwinIsAvoidedOnlyOnRequest(t *testing.T) {
-	duties, random := newPairSchedule(t, 3000), rand.New(rand.NewPCG(1, 1))
-	absence := newAbsence(3000, isAbsentByIndex)
+	// Each sample has its own epoch, and so its own pairs. The standard error is 0.005.
+	const sampleCount = 8000
+	duties, absence := newPairSchedule(t, 3000), newAbsence(3000, isAbsentByIndex)
 	for requiresBoth, expectedShare := range map[bool]float64{false: 0.3, true: 0} {
-		share := 0.0
-		for round := range uint64(2000) {
-			sampler := duties.NewSampler(random, firstRound+round, 7, absence)
+		share, random := 0.0, seedtest.NewRandom("sampler")
+		for epoch := range uint64(sampleCount) {
+			sampler := duties.NewSampler(random, firstRound+epoch*schedule.EpochRoundCount, 7, absence)
 			if requiresBoth {
 				sampler.RequireBothTwins()
 			}
 			if listed := slices.DeleteFunc(sampler.SampleMergeRelays(), absence.Contains); len(listed) < roster.PairSize {
-				share += 1.0 / 2000
+				share += 1.0 / sampleCount
 			}
 		}
 		if math.Abs(share-expectedShare) > 0.03 {

@@ -10,8 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"treecast/internal/testutil/require"
-
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
@@ -19,6 +17,8 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskformat"
 	"treecast/internal/testutil/disktest"
+	"treecast/internal/testutil/propertytest"
+	"treecast/internal/testutil/require"
 )
 
 func requireKeys(t require.T, log inbox.Log, messages []*message.Message) {
@@ -50,7 +50,7 @@ func findUnreadable(t require.T, store *Store, messages []*message.Message) (pos
 
 // Damage to any one file costs no key, and no message apart from the damaged records.
 func TestDamageToOneFile(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			files := disktest.NewFileSystem()
 			options := Options{Files: files, SegmentSize: 30_000, TailSize: 1, keyFlushCount: 250}

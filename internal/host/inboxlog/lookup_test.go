@@ -4,18 +4,18 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/testutil/require"
-
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/disktest"
+	"treecast/internal/testutil/propertytest"
+	"treecast/internal/testutil/require"
 )
 
 // FindEntry finds exactly the synced and retained messages, whether their keys are in memory, in files or forgotten.
 func TestFindEntryEqualsRead(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			store := openStore(t, testDirectory, Options{Files: disktest.NewFileSystem(), TailSize: 1, keyFlushCount: 500, RetentionSize: 400_000})
 			defer func() { _ = store.Close() }()

@@ -26,11 +26,9 @@ const testDirectory = "data"
 var testNetwork = keys.NetworkID{1}
 
 func TestMain(m *testing.M) {
-	// These are defaults: the command line is parsed later.
-	for _, setting := range [][2]string{{"rapid.seed", "1"}, {"rapid.checks", "200"}, {"rapid.nofailfile", "true"}} {
-		if err := flag.Set(setting[0], setting[1]); err != nil {
-			panic(err)
-		}
+	// This is a default: the command line is parsed later.
+	if err := flag.Set("rapid.checks", "200"); err != nil {
+		panic(err)
 	}
 	goleak.VerifyTestMain(m)
 }

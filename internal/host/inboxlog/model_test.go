@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/testutil/require"
-
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
@@ -18,6 +16,8 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/disktest"
+	"treecast/internal/testutil/propertytest"
+	"treecast/internal/testutil/require"
 )
 
 // logModel is what a log that never removes anything would contain.
@@ -58,7 +58,7 @@ type logMachine struct {
 }
 
 func TestLogMatchesModel(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			machine := &logMachine{
 				logModel: logModel{cursors: map[string]inbox.Position{}},

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/testutil/require"
-
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/disktest"
+	"treecast/internal/testutil/propertytest"
+	"treecast/internal/testutil/require"
 )
 
 // appendCatchUps returns the positions that it has appended, oldest message first.
@@ -36,7 +36,7 @@ func appendCatchUps(t *rapid.T, log *diskLog) (ordered []inbox.Position) {
 }
 
 func TestReorderedSearchVisitsEachEntryOnceAndHistoryLast(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			options := Options{Files: disktest.NewFileSystem(), RetentionSize: rapid.SampledFrom([]int64{0, 8000}).Draw(t, "retentionSize")}
 			store := openStore(t, testDirectory, options)

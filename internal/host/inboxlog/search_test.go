@@ -7,18 +7,18 @@ import (
 	"testing"
 	"time"
 
-	"treecast/internal/testutil/require"
-
 	"pgregory.net/rapid"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/disktest"
+	"treecast/internal/testutil/propertytest"
+	"treecast/internal/testutil/require"
 )
 
 // A search in steps of any size visits, in reverse, what ReadEntries returns.
 func TestSearchEqualsReversedRead(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			retentionSize := rapid.SampledFrom([]int64{0, 100_000}).Draw(t, "retentionSize")
 			store := openStore(t, testDirectory, Options{Files: disktest.NewFileSystem(), SegmentSize: 60_000, TailSize: 1, RetentionSize: retentionSize})

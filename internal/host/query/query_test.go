@@ -2,8 +2,6 @@ package query
 
 import (
 	"bytes"
-	"errors"
-	"flag"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,15 +11,9 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 	"pgregory.net/rapid"
-)
 
-func TestMain(m *testing.M) {
-	// These are defaults: the command line is parsed later.
-	if err := errors.Join(flag.Set("rapid.seed", "1"), flag.Set("rapid.nofailfile", "true")); err != nil {
-		panic(err)
-	}
-	m.Run()
-}
+	"treecast/internal/testutil/propertytest"
+)
 
 func checkMatch(t rapid.TB, text, payload string, expected bool) {
 	t.Helper()
@@ -108,7 +100,7 @@ func drawExpression(t *rapid.T, payload string, depth int) (text string, isMatch
 }
 
 func TestQueryEqualsRegularExpressions(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		payload := rapid.StringMatching(`([abAB]{1,4}[ ,\n]{0,2}){0,20}`).Draw(t, "payload")
 		for range 20 {
 			text, expected := drawExpression(t, payload, 2)
@@ -118,7 +110,7 @@ func TestQueryEqualsRegularExpressions(t *testing.T) {
 }
 
 func TestFindWordEqualsIndex(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		letters := rapid.SampledFrom([]byte("bc\x80"))
 		size := rapid.IntRange(0, 5*blockSize).Draw(t, "size")
 		text := rapid.SliceOfN(letters, size, size).Draw(t, "text")

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"treecast/internal/testutil/propertytest"
 )
 
 func TestWholeWordsEqualRegularExpressions(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		payload := rapid.StringMatching(`([abAB]{1,5}[ ,\n]{0,2}){0,20}`).Draw(t, "payload")
 		block := openBlock(payload)
 		for range 20 {

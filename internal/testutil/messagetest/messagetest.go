@@ -2,12 +2,12 @@
 package messagetest
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"strconv"
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/seedtest"
 )
 
 // Channel signs the messages of one channel. A copy of it forks the channel.
@@ -21,7 +21,7 @@ type Channel struct {
 
 // NewChannel returns an empty channel whose key follows from name.
 func NewChannel(network keys.NetworkID, name string) *Channel {
-	return &Channel{network: network, key: sha256.Sum256([]byte(name))}
+	return &Channel{network: network, key: seedtest.DeriveKey(name)}
 }
 
 // Sign returns the channel's next message. It panics if payload has an invalid size.

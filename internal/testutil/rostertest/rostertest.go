@@ -9,6 +9,7 @@ import (
 
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/seedtest"
 )
 
 // Network is a roster together with all of its private keys.
@@ -23,10 +24,10 @@ type Network struct {
 // and members before they are signed.
 func NewNetwork(t testing.TB, memberCount int, edit func(*roster.Parameters, []roster.Member)) Network {
 	t.Helper()
-	network := Network{Operator: keys.NewOperatorPrivate(sha256.Sum256([]byte("operator")))}
+	network := Network{Operator: keys.NewOperatorPrivate(seedtest.DeriveKey("operator"))}
 	members := make([]roster.Member, memberCount)
 	for index := range members {
-		private := keys.NewMemberPrivate(sha256.Sum256(fmt.Appendf(nil, "member %d", index)))
+		private := keys.NewMemberPrivate(seedtest.DeriveKey(fmt.Sprintf("member %d", index)))
 		network.Keys = append(network.Keys, private)
 		members[index] = roster.Member{
 			Keys:    private.Public(),
@@ -35,7 +36,7 @@ func NewNetwork(t testing.TB, memberCount int, edit func(*roster.Parameters, []r
 			IsRelay: true,
 		}
 	}
-	header := roster.Header{Serial: 1, Seed: sha256.Sum256([]byte("seed")), Parameters: roster.NewDefaultParameters(memberCount)}
+	header := roster.Header{Serial: 1, Seed: seedtest.DeriveKey("seed"), Parameters: roster.NewDefaultParameters(memberCount)}
 	if edit != nil {
 		_ = header.Parameters.Override(func() error {
 			edit(&header.Parameters, members)
