@@ -79,3 +79,8 @@ These runs had 64 hosts with 2 cores. The two builds had different sets of hosts
 - **Bursts lose cells before the mean does.** All nodes of a host handle a round's gossip at the same moment. At 16 per core, that is about 0.6 s of both cores in each round, by calculation, and a longer stride only makes the bursts longer.
   Hop success was 0.89 to 0.95 in the last row, although the slots were 0.2 to 0.3 s longer and the hosts were a fifth idle.
 - **The last desks are on the slowest hosts.** In the second row, three of 64 hosts had the last desk of 45% of the tips. The hypervisor took 47 to 50% of their cores, against 7% on average.
+
+## Internet paths and lost hosts
+
+**Question, written before the runs.** All runs above had jumbo packets and round trips of 3 ms. Do the trees and stripes also work between machines with an MTU of 1,500, round trips of 80 ms and loss,
+where a cell is four packets, and what does a node cost there? Does a host's loss cost only retries? A few hundred nodes suffice to find a fault of the wire protocol.
