@@ -84,3 +84,10 @@ These runs had 64 hosts with 2 cores. The two builds had different sets of hosts
 
 **Question, written before the runs.** All runs above had jumbo packets and round trips of 3 ms. Do the trees and stripes also work between machines with an MTU of 1,500, round trips of 80 ms and loss,
 where a cell is four packets, and what does a node cost there? Does a host's loss cost only retries? A few hundred nodes suffice to find a fault of the wire protocol.
+
+**Answer.** They work. One run at 22f1b590 had 512 nodes at 4 per core, 150 tips a second, round trips of 80 ms and 0.5% loss each way. Three of the 64 hosts lost their nodes after 20 s.
+It took 3.6 s at the median and 8.3 s at p99, and lost and refused nothing.
+
+- 2.7% of the tips needed a retry before the loss, 12% in the 6 s around it, and 4.4% afterwards.
+- **A node received about 1,000 packets a second** with the lost nodes counted, and half of them were fragments and parity of cells. It took 4.8% of a core, and the tunnel 7.6% more. So such a host carries about 4 nodes per core.
+- One host, from which the hypervisor took 48% of its cores, had the last desk of 46% of the tips.
