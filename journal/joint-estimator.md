@@ -42,6 +42,9 @@ Each passed every positive control, and showed only in the evidence of a full-si
 | The likelihood of an arrival was scaled by the mean count of copies | Those attempts gave -0.015 | Scale by the sum over all root cells |
 | Every unseen retry was blamed on the first hops | -0.21 with three forced failures | Fit the share of other failures to those retries too: +0.23 |
 
+Scores also differed between runs of one seed, so the control `cover ends` failed at random. We suspected the order of maps, but the logs were equal byte for byte.
+The rounds were traced concurrently through one schedule, whose cipher has a scratch buffer, and a few senders got a wrong group of first hops. Each round now has its own schedule.
+
 In the manual, the forced retries and the column *Strongest* were measured after all three remedies, `aimed-retries` before them, and most others before the last.
 `dead-directory` still gives -0.008, so some error remains where most hops fail. Two floods also built one child in place of a pair, and panicked.
 

@@ -68,4 +68,3 @@ and the commits after 5d0b40e9. Those commits, 492926c1 and 92846ea4 have had [a
 - `one-machine-dropping.toml` reported 3 and 5 gaps in two runs with a retention of 24 MiB, whose verdicts were not kept.
 - Random schedule 640147 answers 82 tips up to 33 s after they had spread, against a limit of 30 s. It offers 90 tips a second to uplinks of 3 Mbit/s, like [the known stalls](bugs/unanalyzed-stalls.md), and is not traced.
 - `TestTipsOutlastTheLossOfTheQuorum/OutageOf40Seconds` missed its 30 s after the directories' return in 10 of 10 runs with 67 processes and 15 busy loops per core. That is not traced.
-- Estimators' scores differ slightly between runs of one seed, and the cause is not traced. The control `cover ends` had 2.0 to 2.1 standard errors and needs 2, so it failed at random. With four times the sample it has 4.8.

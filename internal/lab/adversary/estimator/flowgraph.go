@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"treecast/internal/core/schedule"
 	"treecast/internal/format/roster"
 	"treecast/internal/lab/adversary/observation"
 )
@@ -83,7 +84,8 @@ type flowRoot struct {
 
 type flowGraph struct {
 	*network
-	round *observation.Round
+	round  *observation.Round
+	duties *schedule.Schedule
 	// layers is indexed by layer. Element 0 has a node for each sender, which stands for its root cells at honest first hops.
 	layers []flowLayer
 	edges  []edge
@@ -93,7 +95,7 @@ type flowGraph struct {
 }
 
 func (view *network) newFlowGraph(round *observation.Round) *flowGraph {
-	g := &flowGraph{network: view, round: round, loads: make([]float64, 1+view.peerCount), roots: make([][]flowRoot, view.peerCount)}
+	g := &flowGraph{network: view, round: round, duties: view.newSchedule(round.Number), loads: make([]float64, 1+view.peerCount), roots: make([][]flowRoot, view.peerCount)}
 	g.layers = []flowLayer{{twinCount: 1, firstNode: lostNode + 1}}
 	for index, pool := range view.ListPools(round.Number) {
 		g.addLayer(index+1, pool)
@@ -216,7 +218,7 @@ func (g *flowGraph) measureDrawWeights() {
 // the share of the colluders, or with isHidden is conditional on an honest position.
 func (g *flowGraph) connectGroup(from nodeID, number int, parent roster.Index, isHidden bool) {
 	layer, totalWeight, downWeight := &g.layers[number], 0.0, 0.0
-	group, _ := g.getSchedule(g.round.Number).GetChildGroup(g.round.Number, number, parent)
+	group, _ := g.duties.GetChildGroup(g.round.Number, number, parent)
 	for index := 0; index < group.Size; index += layer.twinCount {
 		if position := group.GetOffset(index) / layer.twinCount; !isHidden || layer.kinds[position] != positionColluding {
 			totalWeight += layer.drawWeights[position]
@@ -352,7 +354,7 @@ func (g *flowGraph) connectPositions(number int) {
 			continue
 		}
 		relay := layer.listTwins(position)[0]
-		group, _ := g.getSchedule(g.round.Number).GetChildGroup(g.round.Number, number+1, relay)
+		group, _ := g.duties.GetChildGroup(g.round.Number, number+1, relay)
 		if _, exists := groupNodes[group.Start]; !exists {
 			groupNodes[group.Start], members = g.addNodes(1), append(members, relay)
 		}

@@ -15,8 +15,6 @@ type network struct {
 	*observation.Log
 	schedule.Timetable
 	downtime
-	// schedules holds that of each roster.
-	schedules map[*roster.Roster]*schedule.Schedule
 	fanout    shape.Fanout
 	peerCount int
 	// mergeLayer is 0 if copies do not merge.
@@ -34,10 +32,6 @@ type network struct {
 func newNetwork(log *observation.Log) *network {
 	parameters, duties := log.Roster.Parameters, schedule.New(log.Roster)
 	view := &network{Log: log, Timetable: duties.Timetable, fanout: parameters.Fanout, peerCount: log.Roster.MemberCount()}
-	view.schedules = map[*roster.Roster]*schedule.Schedule{log.Roster: duties}
-	for _, update := range log.Updates {
-		view.schedules[update] = schedule.New(update)
-	}
 	extensions := map[uint64]time.Duration{}
 	for _, round := range log.Rounds {
 		extensions[round.Number] = time.Duration(round.SlotExtensionMs) * time.Millisecond
@@ -60,8 +54,9 @@ func newNetwork(log *observation.Log) *network {
 
 func (view *network) hasMerge() bool { return view.mergeLayer != 0 }
 
-func (view *network) getSchedule(round uint64) *schedule.Schedule {
-	return view.schedules[view.GetRoster(round)]
+// newSchedule returns a schedule for round alone, because rounds are traced concurrently and a schedule is not safe for that.
+func (view *network) newSchedule(round uint64) *schedule.Schedule {
+	return schedule.New(view.GetRoster(round))
 }
 
 // getRetryDeadline returns the earliest time at which a sender decides on a retry of its attempt in round.
