@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"treecast/client"
+	"treecast/internal/testutil/seedtest"
 )
 
 func TestGarbageOnPeerPortsIsCountedAndDropped(t *testing.T) {
@@ -21,13 +22,13 @@ func TestGarbageOnPeerPortsIsCountedAndDropped(t *testing.T) {
 		}
 		return total
 	}
-	for protocol, counterNames := range map[string][]string{
+	for protocol, counterNames := range seedtest.IterateMap(map[string][]string{
 		"tcp": {"transport_handshakes_failed"},
 		"udp": {
 			"transport_datagrams_dropped_malformed", "transport_datagrams_dropped_version",
 			"transport_datagrams_dropped_non_member", "transport_datagrams_dropped_unauthenticated",
 		},
-	} {
+	}) {
 		for _, size := range []int{1, 40, 1200, 2 * client.MaxPayloadSize} {
 			countBefore := countDrops(counterNames)
 			connection, err := net.Dial(protocol, cluster.GetPeerAddress(0).String())

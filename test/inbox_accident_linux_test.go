@@ -22,6 +22,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/messagetest"
+	"treecast/internal/testutil/seedtest"
 )
 
 func (tab *browser) checkCount(selector string, expected int) {
@@ -136,7 +137,7 @@ func TestInboxGivesTheCorrectionOfAnotherPageANewRevision(t *testing.T) {
 
 func TestInboxReportsTheOutcomeOfAClosedDialog(t *testing.T) {
 	f := startSendingTest(t)
-	for response, expected := range map[string]string{`{"error":"tip_retracted"}`: "Not sent. The tip is retracted already, or cancelled.my reason", `{"id":"a","state":"accepted"}`: "Accepted"} {
+	for response, expected := range seedtest.IterateMap(map[string]string{`{"error":"tip_retracted"}`: "Not sent. The tip is retracted already, or cancelled.my reason", `{"id":"a","state":"accepted"}`: "Accepted"}) {
 		release := make(chan struct{})
 		f.proxy.setInterceptor("POST /v1/broadcasts", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			select {

@@ -11,6 +11,7 @@ import (
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/testutil/seedtest"
 )
 
 func (tab *browser) submitSearch(text string) {
@@ -97,7 +98,7 @@ func TestInboxOpensAPinnedTipByItsLinkAfterRetention(t *testing.T) {
 	f.saveScreenshot("tip")
 	evaluateScript[string](f.browser, `location.href = %s`, links[1])
 	f.waitForText("#feed-progress", "does not store that tip")
-	for text, expected := range map[string]string{pinnedID: "pinned", "file:///other/desk.html#tip=" + pinnedID: "pinned", deletedID: "about " + deletedID} {
+	for text, expected := range seedtest.IterateMap(map[string]string{pinnedID: "pinned", "file:///other/desk.html#tip=" + pinnedID: "pinned", deletedID: "about " + deletedID}) {
 		f.submitSearch("absent")
 		f.submitSearch(text)
 		f.waitForTips(expected)

@@ -20,6 +20,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/messagetest"
+	"treecast/internal/testutil/seedtest"
 )
 
 var screenshotDirectory = flag.String("screenshot-directory", "", "the directory to which the inbox's tests write PNG files of what they check")
@@ -104,11 +105,11 @@ func TestInboxReturnsFromAThreadToTheSearchAndPosition(t *testing.T) {
 	f.pressKeys("/filler" + kb.Enter)
 	f.activateControl("#show-older")
 	f.markTip("filler 20")
-	for name, leaveThread := range map[string]func(){
+	for name, leaveThread := range seedtest.IterateMap(map[string]func(){
 		"the page's button":    func() { f.activateControl("#back") },
 		"Escape":               func() { f.pressKeys(kb.Escape) },
 		"the browser's button": func() { evaluateScript[chromedp.Void](f.browser, `history.back()`) },
-	} {
+	}) {
 		click := f.pointAt("#marked [data-action=thread]")
 		top := f.readTop("#marked")
 		click(1)
@@ -208,9 +209,9 @@ func TestInboxShowsNoRawAPIError(t *testing.T) {
 			return strings.Contains(strings.Join(texts, ""), expected)
 		})
 	}
-	for code, expected := range map[string]string{
+	for code, expected := range seedtest.IterateMap(map[string]string{
 		"storage_failed": "disk", "channel_exhausted": "used up", "invalid_request": "public feed", "revoked": "removed this desk", "later_code": "treecast status",
-	} {
+	}) {
 		refuseRequests("POST /v1/broadcasts", code)
 		f.pasteDraft("a draft")
 		f.activateControl("#send")

@@ -22,6 +22,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/messagetest"
+	"treecast/internal/testutil/seedtest"
 )
 
 var screenshotPath = flag.String("screenshot", "", "the PNG file that TestInboxScreenshot writes")
@@ -60,7 +61,7 @@ func TestInboxSendsAndReceives(t *testing.T) {
 	tab.pressKeys(kb.Tab + kb.End + kb.Tab + channelName + kb.Enter + kb.Tab + kb.Enter)
 	tab.waitForText("#outcomes", "Pending. Treecast keeps sending it")
 	index := 1
-	for payload := range shownTextByHostilePayload {
+	for payload := range seedtest.IterateMap(shownTextByHostilePayload) {
 		expected.storeTips(ctx, t, cluster.Nodes[index], newTip("", payload))
 		index = index%5 + 1
 	}
@@ -257,7 +258,7 @@ func TestInboxScreenshot(t *testing.T) {
 	}
 	ctx := startParallelTest(t)
 	tab, cluster, expected := startBrowser(ctx, t), startCluster(ctx, t, 12), payloadSet{}
-	for name, query := range map[string]string{"Tenders": "bidder OR tender", "Council": `"council" NOT football`, "São Paulo": `"sao paulo"`} {
+	for name, query := range seedtest.IterateMap(map[string]string{"Tenders": "bidder OR tender", "Council": `"council" NOT football`, "São Paulo": `"sao paulo"`}) {
 		checkNoError(t, cluster.Nodes[0].Client.PutWatch(ctx, name, query))
 	}
 	expected.broadcastTips(ctx, t, cluster.Nodes[1],

@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 	"treecast/internal/testutil/messagetest"
+	"treecast/internal/testutil/seedtest"
 )
 
 // readVisualOrder returns words from left to right, as the first element that matches selector draws them.
@@ -49,7 +50,7 @@ func TestInboxDrawsEachLineInItsOwnDirection(t *testing.T) {
 	ctx := startParallelTest(t)
 	tab, cluster, tagByPayload := startBrowser(ctx, t), createCluster(t, 4), map[string]message.Tag{}
 	fillLog(t, cluster.Network, 0, func(log inbox.Log, now clock.Network) {
-		for payload := range orderByPayload {
+		for payload := range seedtest.IterateMap(orderByPayload) {
 			signed := messagetest.NewChannel(cluster.Roster.NetworkID(), payload).Sign(message.GetHour(now), payload)
 			log.AppendMessage(signed, now)
 			tagByPayload[payload] = signed.Tag()

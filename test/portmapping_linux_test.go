@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"treecast/internal/testutil/seedtest"
 )
 
 func TestPortMappingSurvivesFaults(t *testing.T) {
@@ -15,7 +17,7 @@ func TestPortMappingSurvivesFaults(t *testing.T) {
 	service.startOperator(service.primaryIP)
 	addDesks(t, service, 3, "yes")
 	subtests := map[string]func(*testing.T){}
-	for name, check := range map[string]func(t *testing.T, router *router, invitation string){
+	for name, check := range seedtest.IterateMap(map[string]func(t *testing.T, router *router, invitation string){
 		"NewPrivateAddress": func(t *testing.T, router *router, invitation string) {
 			checkNewPrivateAddress(t, router, invitation, false)
 		},
@@ -35,7 +37,7 @@ func TestPortMappingSurvivesFaults(t *testing.T) {
 			output, _ := router.desk.tryRun("treecast", "join", "--relay", "yes", invitation)
 			checkContains(t, output, "UPnP: cannot read its description")
 		},
-	} {
+	}) {
 		router := segment.addRouter(t)
 		invitation := service.inviteDesk(router.desk)
 		subtests[name] = func(t *testing.T) { check(t, router, invitation) }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"treecast/client"
+	"treecast/internal/testutil/seedtest"
 )
 
 func TestSecretFileGuardsItsTip(t *testing.T) {
@@ -24,7 +25,7 @@ func TestSecretFileGuardsItsTip(t *testing.T) {
 		checkCommandRefusal(ctx, t, desk, "mistyped digit", command, "--secret-file", mistypedFile)
 	}
 	checkNoError(t, os.WriteFile(mistypedFile, []byte(mistyped), 0o600))
-	for file, isUnknown := range map[string]bool{mistypedFile: true, tipFile: false} {
+	for file, isUnknown := range seedtest.IterateMap(map[string]bool{mistypedFile: true, tipFile: false}) {
 		if receipt := runJSONCommand[client.Receipt](ctx, t, desk.ConfigFile, "retract", "--secret-file", file)[0]; receipt.IsTipUnknown != isUnknown {
 			t.Errorf("the retraction with %s gave %+v", file, receipt)
 		}

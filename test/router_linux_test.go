@@ -10,6 +10,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/admin/operator"
+	"treecast/internal/testutil/seedtest"
 )
 
 func checkContains(t *testing.T, output string, expectedParts ...string) {
@@ -39,7 +40,7 @@ func TestFirstJoinBehindARouter(t *testing.T) {
 	service.startOperator(service.primaryIP)
 	addDesks(t, service, 3, "yes")
 	subtests := map[string]func(*testing.T){}
-	for name, check := range map[string]func(t *testing.T, router *router, invitation string){
+	for name, check := range seedtest.IterateMap(map[string]func(t *testing.T, router *router, invitation string){
 		"OtherExternalPort":  checkOtherExternalPort,
 		"OtherInternalPort":  checkOtherInternalPort,
 		"ForwardedElsewhere": checkForwardedElsewhere,
@@ -51,7 +52,7 @@ func TestFirstJoinBehindARouter(t *testing.T) {
 			router.startUPnP()
 			checkPortMapping(t, router, invitation)
 		},
-	} {
+	}) {
 		// The relays outlive their subtests, so that the others keep a majority.
 		router := segment.addRouter(t)
 		invitation := service.inviteDesk(router.desk)

@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/seedtest"
 	"treecast/internal/testutil/transporttest"
 )
 
@@ -105,7 +106,7 @@ func TestDirectoryThatCannotReportIsNotLive(t *testing.T) {
 	network := startFakeNetwork(t)
 	network.setChains(2, "aa")
 	caller := Caller{Roster: network.Roster, Signer: NewOfflineSigner(network.Operator)}
-	for cannotReport, expected := range map[bool]State{false: StateLive, true: StateStopped} {
+	for cannotReport, expected := range seedtest.IterateMap(map[bool]State{false: StateLive, true: StateStopped}) {
 		network.mutex.Lock()
 		network.relays[0].report.IsSigning, network.relays[0].report.CannotReport = true, cannotReport
 		network.mutex.Unlock()

@@ -5,11 +5,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"treecast/internal/testutil/seedtest"
 )
 
 func TestNameInCapitalsIsTheSameDesk(t *testing.T) {
 	f := newFixture(t)
-	for name, capitals := range map[string]string{"Gießen": "GIESSEN", "Κόσμος": "ΚΌΣΜΟΣ", "Işık": "IŞIK", "İzmir": "İZMİR"} {
+	for name, capitals := range seedtest.IterateMap(map[string]string{"Gießen": "GIESSEN", "Κόσμος": "ΚΌΣΜΟΣ", "Işık": "IŞIK", "İzmir": "İZMİR"}) {
 		f.invite(name, time.Hour)
 		checkNoError(t, f.Revoke([]string{capitals}))
 		if results, err := f.InviteList([]Invitee{{Name: capitals}}, time.Hour, false); err != nil || results[0].Invitation != nil {

@@ -22,6 +22,7 @@ import (
 	"treecast/internal/admin/rotation"
 	"treecast/internal/format/keys"
 	"treecast/internal/format/roster"
+	"treecast/internal/testutil/seedtest"
 )
 
 // Nothing is sent to these addresses, because the relay test is a mock.
@@ -176,7 +177,7 @@ func TestOnlyAVerifiedAddressRelays(t *testing.T) {
 	failRelayTest := func(context.Context, netip.AddrPort, enrollment.Secret) (float64, error) {
 		return 0, errors.New("too slow")
 	}
-	for reason, test := range map[string]struct {
+	for reason, test := range seedtest.IterateMap(map[string]struct {
 		source    string
 		port      uint16
 		testRelay relayTester
@@ -187,7 +188,7 @@ func TestOnlyAVerifiedAddressRelays(t *testing.T) {
 		"reach its address 2001": {"2001:db8::1", 100, passRelayTest},
 		"another relay has":      {"198.51.100.1", 1, passRelayTest},
 		"its port is in use":     {"198.51.100.1", 0, passRelayTest},
-	} {
+	}) {
 		request := f.newRequest(f.invite(reason, time.Hour))
 		request.Relay = &enrollment.RelayOffer{Port: test.port, IsRequired: true}
 		_, err := f.join(t.Context(), request, netip.MustParseAddr(test.source), test.testRelay)
@@ -297,7 +298,7 @@ func TestOverridesOfTheFirstReleaseStayWithinThePromise(t *testing.T) {
 
 func TestRefusedParametersChangeNothing(t *testing.T) {
 	f := newFixture(t)
-	for assignment, expected := range map[string]string{
+	for assignment, expected := range seedtest.IterateMap(map[string]string{
 		"fanout=3,3,3":            "would name the sender of",
 		"retry_delay_ms=500":      "a retry would reveal",
 		"max_channel_length=15":   "it would break the anonymity promise",
@@ -309,7 +310,7 @@ func TestRefusedParametersChangeNothing(t *testing.T) {
 		"batch_size=1\nslot_ms=1": "expected a number",
 		"batchsize=1":             "no parameter is named",
 		"batch_size":              "not NAME=VALUE",
-	} {
+	}) {
 		checkError(t, f.set("max_broadcast_rate=300", assignment), expected)
 	}
 	if _, err := f.tryPublish(); !errors.Is(err, errUnchanged) {

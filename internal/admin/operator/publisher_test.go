@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/keys"
 	"treecast/internal/host/desk"
+	"treecast/internal/testutil/seedtest"
 )
 
 // runWithFakeTime passes test a network with four relays and a first roster.
@@ -212,7 +213,7 @@ func TestCopyKeepsNoConfirmationThatTheNetworkIsGone(t *testing.T) {
 		backup := f.restoreBackup()
 		f.startPublisher()
 		advanceTime(time.Second)
-		for name, restored := range map[string]*fixture{"backup": backup, "snapshot": f.takeSnapshot()} {
+		for name, restored := range seedtest.IterateMap(map[string]*fixture{"backup": backup, "snapshot": f.takeSnapshot()}) {
 			checkNoError(t, restored.RotateSigningKey(f.GetOperatorKeyFile()))
 			service := restored.startPublisher()
 			if advanceTime(time.Second); service.state.Load().newest.Serial != 1 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"treecast/client"
+	"treecast/internal/testutil/seedtest"
 )
 
 // takeImage is takeSnapshot for a disk image, which keeps the birth times.
@@ -82,7 +83,7 @@ func TestSnapshotThatNoRosterContradictsRevivesNoInvitation(t *testing.T) {
 
 func TestRestartSuspendsNoInvitation(t *testing.T) {
 	f := newFixture(t)
-	for name, bootID := range map[string]string{"killed": getBootID(), "stopped": ""} {
+	for name, bootID := range seedtest.IterateMap(map[string]string{"killed": getBootID(), "stopped": ""}) {
 		issued := f.invite(name, time.Hour)
 		f.createServer().recordService(bootID)
 		f.Operator = New(f.path)
@@ -219,7 +220,7 @@ func TestSnapshotSharesNoSerialsWithALaterSigningKey(t *testing.T) {
 
 func TestOverwrittenStampSuspendsInvitations(t *testing.T) {
 	f := newFixture(t)
-	for name, text := range map[string]string{"sh": "1\n", "cmd": "1 \r\n", "text": "restored"} {
+	for name, text := range seedtest.IterateMap(map[string]string{"sh": "1\n", "cmd": "1 \r\n", "text": "restored"}) {
 		request := f.newRequest(f.invite(name, time.Hour))
 		checkNoError(t, os.WriteFile(f.getPath(stampFileName), []byte(text), 0o600))
 		checkError(t, f.tryJoin(request), "has yet to confirm")

@@ -13,6 +13,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/seedtest"
 )
 
 // newLeafMeter returns a meter whose leaves release 100 tips a second.
@@ -54,7 +55,7 @@ func TestOneSharedCellIsNoFlashCrowdAmong50000Members(t *testing.T) {
 	meter := admission.NewMeter(rostertest.NewNetwork(t, 50_000, func(parameters *roster.Parameters, _ []roster.Member) {
 		*parameters = roster.NewDefaultParameters(50_000)
 	}).Roster, 3*time.Second, uplink.NewBudget(20))
-	for sharedCount, isShed := range map[int]bool{1: false, 20: true} {
+	for sharedCount, isShed := range seedtest.IterateMap(map[int]bool{1: false, 20: true}) {
 		var messages []*message.Message
 		for index := range 8 * sharedCount {
 			messages = append(messages, messagetest.NewChannel(keys.NetworkID{}, strconv.Itoa(index)).Sign(1, "tip"))

@@ -17,6 +17,7 @@ import (
 	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/require"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/seedtest"
 )
 
 func TestBackfillCompletesAtTheFaultBound(t *testing.T) {
@@ -184,7 +185,7 @@ func TestHoldersRepairAfterAbsenceDamageAndReplacement(t *testing.T) {
 	network.runUntil(30*time.Second, "repair after an absence", hasAllCopies)
 
 	for _, node := range network.nodes[:4] {
-		for record := range node.storage.Pieces {
+		for record := range seedtest.IterateMap(node.storage.Pieces) {
 			node.archiver.HandleDamage(record)
 		}
 	}

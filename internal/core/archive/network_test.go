@@ -19,6 +19,7 @@ import (
 	"treecast/internal/testutil/chaintest"
 	"treecast/internal/testutil/messagetest"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/seedtest"
 )
 
 const (
@@ -188,7 +189,7 @@ func (node *testNode) start() {
 
 // stop is a crash.
 func (node *testNode) stop() {
-	for id := range node.transfers {
+	for id := range seedtest.IterateMap(node.transfers) {
 		node.closeTransfer(id)
 	}
 	node.archiver = nil

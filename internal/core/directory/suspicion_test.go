@@ -12,6 +12,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/clock"
 	"treecast/internal/lab/fasttoken"
+	"treecast/internal/testutil/seedtest"
 )
 
 // repeatEvent runs event at every interval until the test ends.
@@ -154,7 +155,7 @@ func TestRepliesToOnePeerAreBounded(t *testing.T) {
 	c.confirmingShare = 0 // The log keeps the next entries.
 	c.poolAt(c.hosts, c.signChannel(16, payload)...)
 	c.runFor(2 * time.Second)
-	for name, request := range victim.EncodeRequests() {
+	for name, request := range seedtest.IterateMap(victim.EncodeRequests()) {
 		replySize := 0
 		c.filter = dropMessages(func(_, to *host, payload []byte) bool {
 			if to == others[0] && len(payload) > len(request) {

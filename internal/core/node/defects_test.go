@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
+	"treecast/internal/testutil/seedtest"
 )
 
 // defect breaks a core on purpose, to show that a check on its traffic can fail.
@@ -148,8 +149,8 @@ func gossipOwnMessages(add func(frame *wire.Frame, own *message.Message, salt me
 			}
 			stored := messageSet{}
 			stored.addPending(actions.OutboxWrite)
-			for link, salt := range captured.getNeighborSalts() {
-				for id, own := range stored {
+			for link, salt := range seedtest.IterateMap(captured.getNeighborSalts()) {
+				for id, own := range seedtest.IterateMap(stored) {
 					if captured.ownMessages[id] == nil {
 						frame := &wire.Frame{}
 						add(frame, own, salt)

@@ -15,6 +15,7 @@ import (
 	"treecast/internal/format/shape"
 	"treecast/internal/testutil/propertytest"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/seedtest"
 )
 
 const firstRound = 1_900_000_000
@@ -108,7 +109,7 @@ func TestChildrenAreUniformAndInDifferentDomains(t *testing.T) {
 
 func TestAbsentRelaysAreAvoidedUnlessImplausiblyMany(t *testing.T) {
 	duties, random := newSchedule(t, 41, 40, 1, 2), rand.New(rand.NewPCG(1, 1))
-	for absentCount, isAvoided := range map[roster.Index]bool{8: true, 21: true, 22: false, 40: false} {
+	for absentCount, isAvoided := range seedtest.IterateMap(map[roster.Index]bool{8: true, 21: true, 22: false, 40: false}) {
 		absence := newAbsence(41, func(member roster.Index) bool { return member < absentCount })
 		var children []roster.Index
 		for range 200 {

@@ -10,6 +10,7 @@ import (
 	"treecast/internal/core/sender"
 	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/seedtest"
 )
 
 const roundsPerHour = int(time.Hour / time.Second)
@@ -99,7 +100,7 @@ func newLongLivedFixture(t *testing.T) *fixture {
 func TestReleaseOfAPassedHourDoesNotShowWhenTheNodeReturned(t *testing.T) {
 	const sampleCount, resumeRound = 40, roundsPerHour + 10
 	f := newLongLivedFixture(t)
-	for name, interrupt := range outages {
+	for name, interrupt := range seedtest.IterateMap(outages) {
 		var delays []int
 		for sample := range sampleCount {
 			f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})

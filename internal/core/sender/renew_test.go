@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/chain"
 	"treecast/internal/format/csprng"
 	"treecast/internal/format/message"
+	"treecast/internal/testutil/seedtest"
 )
 
 // maxDeferralRounds is that among 1,000 members.
@@ -69,7 +70,7 @@ func (f *fixture) assertAcceptedOnReturn(returned ...*message.Message) {
 
 func TestBroadcastThatWaitsThroughAnOutageIsSentWithThePresentHour(t *testing.T) {
 	f := newRenewingFixture(t)
-	for name, interrupt := range outages {
+	for name, interrupt := range seedtest.IterateMap(outages) {
 		t.Log(name)
 		f.round, f.Random = 0, csprng.New([32]byte{})
 		f.resetNetwork()
@@ -213,7 +214,7 @@ func newRenewingFixtureWithShortDeferral(t *testing.T) *fixture {
 
 func TestBroadcastIsSentIfAnOutageEndsAfterItsFirstVersionHasExpired(t *testing.T) {
 	f := newRenewingFixtureWithShortDeferral(t)
-	for name, interrupt := range outages {
+	for name, interrupt := range seedtest.IterateMap(outages) {
 		t.Log(name)
 		f.round = 0
 		f.resetNetwork()

@@ -10,6 +10,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/seedtest"
 )
 
 func TestRestoredSnapshotEndsItsChannelsAndSendsItsPendingBroadcasts(t *testing.T) {
@@ -167,7 +168,7 @@ func (f *fixture) measureCrashCharge(crashRound, outageRounds int) float32 {
 
 func TestCrashIsChargedByTheDurationOfItsOutageAtAnyAgeOfTheCheckpoint(t *testing.T) {
 	f := newAnonymousFixture(t)
-	for outageRounds, isChargeExpected := range map[int]bool{10: false, 14: false, 15: true} {
+	for outageRounds, isChargeExpected := range seedtest.IterateMap(map[int]bool{10: false, 14: false, 15: true}) {
 		for crashRound := 10; crashRound < 20; crashRound++ {
 			if bits := f.measureCrashCharge(crashRound, outageRounds); (bits != 0) != isChargeExpected {
 				t.Errorf("a crash in round %d with an outage of %d s cost %v bits", crashRound, outageRounds, bits)

@@ -21,6 +21,7 @@ import (
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
 	"treecast/internal/testutil/rostertest"
+	"treecast/internal/testutil/seedtest"
 )
 
 const testChannelLimit = 4
@@ -214,14 +215,14 @@ func TestImitatedFramesAreOrdinaryTips(t *testing.T) {
 	if parseFrame(f.signPayload(channel, signBody(secret, secret, channel))) == nil {
 		t.Fatal("a frame with both keys is refused")
 	}
-	for name, payload := range map[string][]byte{
+	for name, payload := range seedtest.IterateMap(map[string][]byte{
 		"copied tip":            tip.Payload(),
 		"copied question":       f.signRequest(Request{Kind: client.KindQuestion, To: tip.ID()}).Payload(),
 		"copied retraction":     newFixture(t).signRequest(Request{Kind: client.KindRetraction, Secret: &secret}).Payload(),
 		"without the secret":    signBody(secret, forger, channel),
 		"without a channel key": signBody(forger, forger, newChannel()),
 		"only the magic":        bytes.Repeat([]byte(frameMagic), message.MaxPayloadSize/len(frameMagic)),
-	} {
+	}) {
 		imitation := f.signPayload(channel, payload)
 		f.appendMessages(imitation)
 		if entry, exists, err := f.FindEntry(imitation.ID()); !exists || entry.Annotation != nil || !bytes.Equal(entry.GetPayload(), payload) {

@@ -8,6 +8,7 @@ import (
 
 	"treecast/client"
 	"treecast/internal/core/outbox"
+	"treecast/internal/testutil/seedtest"
 )
 
 func TestOutboxKeepsOnlyTheRunsOfAReceiptsLifetime(t *testing.T) {
@@ -41,9 +42,9 @@ func TestStampAgesByTheUptimeOfAnEarlierProcess(t *testing.T) {
 		})
 		return running, status
 	}
-	for uptime, expectedCode := range map[time.Duration]client.ErrorCode{
+	for uptime, expectedCode := range seedtest.IterateMap(map[time.Duration]client.ErrorCode{
 		0: client.CodeBusy, outbox.AcceptedReceiptLifetime: client.CodeOutcomeUnknown,
-	} {
+	}) {
 		running, status := startRun(outbox.Run{ID: runID + 2})
 		running.stop()
 		running, _ = startRun(outbox.Run{ID: runID, Uptime: ReadRun().Uptime + uptime})

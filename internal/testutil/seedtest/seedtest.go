@@ -4,9 +4,13 @@ package seedtest
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 // Variable selects other keys and random numbers. Running a test under many values shows whether it passes only by chance.
@@ -38,3 +42,15 @@ func NewSource(label string) *rand.ChaCha8 { return rand.NewChaCha8(DeriveKey(la
 
 // NewRandom returns a distinct generator for each label. Cases must not share one: their order changes if they are in a map or run in parallel.
 func NewRandom(label string) *rand.Rand { return rand.New(NewSource(label)) }
+
+// IterateMap yields the entries in an order that depends only on Variable. It is for cases that share a fixture. The keys must not be pointers.
+func IterateMap[Key comparable, Value any](entries map[Key]Value) iter.Seq2[Key, Value] {
+	keys := slices.SortedFunc(maps.Keys(entries), func(a, b Key) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	return func(yield func(Key, Value) bool) {
+		for _, index := range NewRandom("order").Perm(len(keys)) {
+			if !yield(keys[index], entries[keys[index]]) {
+				return
+			}
+		}
+	}
+}
