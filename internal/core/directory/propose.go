@@ -65,15 +65,19 @@ func (tracked *proposal) isOmittedBy(leader int) bool {
 
 // getDueTime returns when to propose entry for the first time under the present leader.
 func (g *group) getDueTime(entry *inbox.Entry) clock.Local {
+	listedAt, spreadAt := max(getListingTime(entry), g.now.Local), entry.AddedAt.Add(spreadDelay)
+	if entry.ReleasedAt != 0 {
+		spreadAt = min(spreadAt, entry.ReleasedAt.Add(appendDelay))
+	}
 	switch {
 	case g.isLeader() && g.isLoaded():
-		return max(entry.AddedAt.Add(spreadDelay), g.now.Local)
+		return max(spreadAt, g.now.Local)
 	case g.isLeader():
 		return g.now.Local
 	case g.isLoaded():
-		return g.now.Local.Add(3 * forwardDelay)
+		return listedAt.Add(3 * forwardDelay)
 	}
-	return g.now.Local.Add(forwardDelay)
+	return listedAt.Add(forwardDelay)
 }
 
 // restartProposals follows an election. It postpones nothing, or a leader could prevent all proposals by new terms.

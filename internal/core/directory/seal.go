@@ -33,6 +33,7 @@ type leadership struct {
 	// appended has the raft index of each message that is in the log, and has no verdict yet.
 	appended      map[message.ID]uint64
 	unsealedCount int
+	cadence
 	// sealIndex is the raft index of the latest seal. The next one waits until it is applied.
 	sealIndex uint64
 	sealedAt  clock.Local
@@ -102,7 +103,7 @@ func (g *group) appendBodies(bodies []*message.Message) {
 	for index, body := range bodies {
 		if _, isAppended := g.leadership.appended[body.ID()]; !isAppended && g.countAppendable() > 0 {
 			data, g.leadership.appended[body.ID()] = codec.AppendList(data, body.Bytes()), g.log.lastIndex+1
-			g.leadership.unsealedCount++
+			g.recordAppended(g.Inbox.FindPooled(g.Inbox.GetKey(body.Fingerprint()).Short))
 		}
 		if len(data) >= g.getBatchSize() || index == len(bodies)-1 && len(data) > 1 {
 			g.callRaft(func() error { return g.node.Propose(data) })
@@ -131,12 +132,12 @@ func (g *group) sealIfDue() {
 			reports = append(reports, received.signedReport)
 		}
 	}
-	isDue := lead.unsealedCount > 0 || elapsed >= maxSealInterval
+	isDue := g.isListingDue() || elapsed >= maxSealInterval
 	if len(reports) < g.epoch.GetTerm().GetQuorum() || !isDue && !g.hasUnreplicatedMessages() {
 		return
 	}
 	next := g.sequencer.startCheckpoint(reports)
-	if next == nil || !isDue && next.header.ReplicatedEnd == g.sequencer.state.header.ReplicatedEnd {
+	if next == nil || !isDue && !g.isReplicationDue(&next.header) {
 		return
 	}
 	// While replication lags, the remaining heights are spent slowly, so that nodes keep receiving checkpoints.
