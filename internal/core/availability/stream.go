@@ -14,8 +14,8 @@ import (
 const rejectionPause = time.Second
 
 // Stream is the exchange of bitmaps on one link. Each side forwards every bitmap that it
-// keeps, once and at once. So whatever one honest node uses, all get a moment later, and
-// no neighbor can delay that by withholding.
+// keeps, once and well before its activation. So whatever one honest node uses, all get in time, and
+// no neighbor can prevent that by withholding.
 type Stream struct {
 	// IsBetweenDirectories: the link also carries the monitor's proposals.
 	IsBetweenDirectories bool
@@ -49,14 +49,34 @@ func (tracker *Tracker) takeUnsentBitmap(now clock.Network, stream *Stream) *Bit
 	if stream.sentNumber == tracker.addedCount {
 		return nil
 	}
+	next := tracker.findUnsent(now, stream)
+	stream.sentNumber = next.number
+	return next.Bitmap
+}
+
+// FindUnsent returns the first bitmap that the neighbor may lack, or nil.
+func (tracker *Tracker) FindUnsent(now clock.Network, stream *Stream) *Bitmap {
+	if tracker.retryRejected(now, stream); stream.sentNumber == tracker.addedCount {
+		return nil
+	}
+	next := tracker.findUnsent(now, stream)
+	if next.Bitmap == nil {
+		stream.sentNumber = next.number
+	}
+	return next.Bitmap
+}
+
+// CountAdded returns the number of bitmaps that the Tracker has kept so far.
+func (tracker *Tracker) CountAdded() uint64 { return tracker.addedCount }
+
+func (tracker *Tracker) findUnsent(now clock.Network, stream *Stream) heldBitmap {
 	next, active := heldBitmap{number: tracker.addedCount}, tracker.GetActive(now)
 	for _, held := range tracker.held {
 		if held.number > stream.sentNumber && held.number <= next.number && !bytes.Equal(held.encoded, stream.received) && (active == nil || held.compareRank(active) >= 0) {
 			next = held
 		}
 	}
-	stream.sentNumber = next.number
-	return next.Bitmap
+	return next
 }
 
 // Install keeps a neighbor's result of TakeUnsent if it is valid and needed.

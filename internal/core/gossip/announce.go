@@ -85,7 +85,7 @@ func (gossip *Gossip) repeatOffers(now clock.Local) {
 // true half a sweep early, because ticks are a sweep apart on an idle node.
 func (neighbor *link) isStatusDue(now clock.Local) bool {
 	a := &neighbor.announcer
-	return now.Sub(a.lastStatusAt) > keepaliveInterval-sweepInterval/2 || neighbor.routes.subscriptions != neighbor.routes.sent.Subscriptions ||
+	return now.Sub(a.lastStatusAt) > keepaliveInterval-sweepInterval/2 || neighbor.routes.isChanged() ||
 		neighbor.receiver.countSettled()-a.lastStatus.SettledCount > wire.OfferWindow/4
 }
 
@@ -124,10 +124,13 @@ func (gossip *Gossip) getOfferTime(neighbor *link) clock.Local {
 	if len(a.repeats) > 0 {
 		dueAt = a.dueAt
 	}
+	isDeferred := neighbor.routes.received.DefersOffers && gossip.isBusy()
 	addEntry := func(releasedAt clock.Local) {
-		if deadline := releasedAt.Add(gossip.deadline); releasedAt != 0 && deadline > a.lastOfferAt {
+		switch deadline := releasedAt.Add(gossip.deadline); {
+		case releasedAt != 0 && isDeferred:
+		case releasedAt != 0 && deadline > a.lastOfferAt:
 			dueAt = min(dueAt, deadline)
-		} else {
+		default:
 			dueAt = min(dueAt, a.dueAt)
 		}
 	}

@@ -73,6 +73,7 @@ type Gossip struct {
 	// earlierSerial is that of the roster in force before the start, until the neighbors have shown that they lack it.
 	earlierSerial uint64
 	heads         headState
+	bitmaps       bitmapState
 	intake        intake
 	loads         loadMeter
 	stripeState
@@ -103,7 +104,7 @@ type Gossip struct {
 func New(config Config, now clock.Local) *Gossip {
 	gossip := &Gossip{
 		Config: config, Rosters: roster.NewHistory(config.Roster, config.Self), startedAt: now, nextServeAt: clock.Never,
-		dialer: newDialer(config, now), wants: map[message.ShortID]*want{}, heads: headState{retryAt: clock.Never}, loads: loadMeter{reference: 1},
+		dialer: newDialer(config, now), wants: map[message.ShortID]*want{}, heads: headState{retryAt: clock.Never}, bitmaps: bitmapState{floodAt: clock.Never}, loads: loadMeter{reference: 1},
 		stripeState:       stripeState{syncs: syncSchedule{delay: minDeadline * 7 / 8}},
 		earlierSerial:     config.Inbox.Log.StoredProgress().RosterSerial,
 		inboundRefilledAt: recent.Map[roster.Index, clock.Local]{Capacity: inboundPeerCapacity},
@@ -114,7 +115,7 @@ func New(config Config, now clock.Local) *Gossip {
 
 // NextTick returns when Tick is next due.
 func (gossip *Gossip) NextTick() clock.Local {
-	return min(gossip.nextSweepAt, gossip.nextServeAt, gossip.heads.retryAt, gossip.nextAnnounceAt, gossip.nextUpdateAt, gossip.getGatherEnd())
+	return min(gossip.nextSweepAt, gossip.nextServeAt, gossip.heads.retryAt, gossip.bitmaps.floodAt, gossip.nextAnnounceAt, gossip.nextUpdateAt, gossip.getGatherEnd())
 }
 
 // Tick runs the periodic work that is due.
@@ -216,6 +217,7 @@ func (gossip *Gossip) Flush(now clock.Local) {
 	gossip.serveWaiting(now)
 	for _, neighbor := range gossip.pendingLinks {
 		gossip.piggybackAnnouncement(now, neighbor)
+		gossip.piggybackBitmap(now, neighbor)
 		gossip.flushLink(now, neighbor)
 	}
 	clear(gossip.pendingLinks)
@@ -243,7 +245,7 @@ func (gossip *Gossip) sendAlone(now clock.Local, neighbor *link, frame *wire.Fra
 func (gossip *Gossip) sendFrame(now clock.Local, neighbor *link, frame *wire.Frame) {
 	size := offerSize*(len(frame.Offers)+len(frame.Requests)) + len(frame.DirectoryMessage) + len(frame.Bitmap)
 	gossip.Uplink.Spend(now, uplink.ClassControl, frameOverhead+addSegmentHeaders(size))
-	gossip.Output.Frames = append(gossip.Output.Frames, wire.AddressedFrame{Link: neighbor.id, Frame: frame})
+	neighbor.sentAt, gossip.Output.Frames = now, append(gossip.Output.Frames, wire.AddressedFrame{Link: neighbor.id, Frame: frame})
 }
 
 // GetHopSuccess returns the median of own and the outbound neighbors' hop

@@ -40,7 +40,7 @@ func (neighbor *link) getPromisedArrival(index int) time.Duration {
 // estimateArrival returns when a stripe would arrive from neighbor, or noRoute. After a miss, a neighbor
 // counts only once it has offered something, which excludes at once all those that withhold everything.
 func (gossip *Gossip) estimateArrival(neighbor *link, index int) time.Duration {
-	if neighbor.getRoute(index).Departure == 0 || neighbor.routes.isAbsent || neighbor.routes.offeredAt.Add(gossip.deadline) < gossip.missedAt {
+	if neighbor.getRoute(index).Departure == 0 || neighbor.routes.isAbsent || neighbor.routes.offeredAt.Add(gossip.deadline+neighbor.getMaxOfferDeferral()) < gossip.missedAt {
 		return noRoute
 	}
 	arrival := neighbor.getPromisedArrival(index) + neighbor.routes.lateness
@@ -61,6 +61,7 @@ func (gossip *Gossip) updateRoutes(now clock.Instant) {
 		return
 	}
 	gossip.updateLateness(now.Network)
+	gossip.selectPromptLinks(now.Local)
 	for index := range gossip.stripes {
 		s := &gossip.stripes[index]
 		s.missPenalty -= s.missPenalty / missPenaltyDecayDivisor

@@ -31,14 +31,20 @@ type routeLink struct {
 	// received and sent are the latest of each direction. They share their slices with frames.
 	received, sent wire.Routes
 	sentAt         clock.Local
-	// subscriptions are this node's.
+	// subscriptions and defersOffers are this node's.
 	subscriptions wire.StripeSet
+	defersOffers  bool
 	// lateness is added to the neighbor's promises.
 	lateness time.Duration
 	// offeredAt is the time of the neighbor's latest offer.
 	offeredAt clock.Local
 	// isAbsent: the monitor leaves the neighbor out of the relay trees.
 	isAbsent bool
+}
+
+// isChanged reports whether the neighbor has yet to learn what this node asks of it.
+func (state *routeLink) isChanged() bool {
+	return state.subscriptions != state.sent.Subscriptions || state.sent.DefersOffers && !state.defersOffers
 }
 
 // getRoute returns the neighbor's route of a stripe, which is zero if it takes no pushes.
@@ -125,12 +131,12 @@ func (gossip *Gossip) planDepartures() {
 // addRoutes adds the link's wire.Routes to its frame if they have changed. Only new subscriptions are sent more than once per round.
 func (gossip *Gossip) addRoutes(now clock.Local, neighbor *link) {
 	state := &neighbor.routes
-	if state.subscriptions == state.sent.Subscriptions && state.sentAt >= gossip.updatedAt {
+	if !state.isChanged() && state.sentAt >= gossip.updatedAt {
 		return
 	}
 	stripes := gossip.appendRoutes(make([]wire.Route, 0, roster.MaxStripeCount), neighbor)
-	if state.sentAt = now; state.subscriptions != state.sent.Subscriptions || !slices.Equal(stripes, state.sent.Stripes) {
-		state.sent = wire.Routes{Subscriptions: state.subscriptions, Stripes: append([]wire.Route(nil), stripes...)}
+	if state.sentAt = now; state.isChanged() || state.defersOffers != state.sent.DefersOffers || !slices.Equal(stripes, state.sent.Stripes) {
+		state.sent = wire.Routes{Subscriptions: state.subscriptions, DefersOffers: state.defersOffers, Stripes: append([]wire.Route(nil), stripes...)}
 		gossip.getFrame(neighbor).Routes = new(state.sent)
 	}
 }

@@ -70,6 +70,8 @@ type stripeState struct {
 	isPlanned bool
 	// missedAt is when a parent last failed to push.
 	missedAt clock.Local
+	// repairedAt is the end of the latest round with pulls in minRepairedStripeCount stripes.
+	repairedAt clock.Local
 	// gathered await their round's push by this entry relay. pushes and releases await the uplink.
 	gathered []gatheredMessage
 	pushes   []queuedPush

@@ -112,8 +112,9 @@ func (reader *frameReader) parseSignedHeader(encoded []byte) *chain.SignedHeader
 
 func (reader *frameReader) readRoutes() *Routes {
 	routes := &Routes{Subscriptions: StripeSet(reader.readVarint("subscriptions", math.MaxUint64))}
-	if count := reader.readVarint("stripe count", roster.MaxStripeCount); count > 0 {
-		routes.Stripes = make([]Route, count)
+	packed := reader.readVarint("stripe count code", roster.MaxStripeCount<<1|1)
+	if routes.DefersOffers = packed&1 == 1; packed>>1 > 0 {
+		routes.Stripes = make([]Route, packed>>1)
 	}
 	for index := range routes.Stripes {
 		routes.Stripes[index] = Route{Weight: reader.readByte(), Departure: Delay(reader.readByte())}

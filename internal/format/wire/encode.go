@@ -118,7 +118,11 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 
 func (writer *frameWriter) writeRoutes(routes *Routes) {
 	writer.writeVarint(uint64(routes.Subscriptions))
-	writer.writeVarint(uint64(len(routes.Stripes)))
+	packed := uint64(len(routes.Stripes)) << 1
+	if routes.DefersOffers {
+		packed |= 1
+	}
+	writer.writeVarint(packed)
 	for _, route := range routes.Stripes {
 		writer.writeByte(route.Weight)
 		writer.writeByte(byte(route.Departure))

@@ -39,7 +39,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		Addresses:   []byte("addresses"),
 		Bodies:      []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
 		Pushes:      []wire.Push{{Body: channel.Sign(1, strings.Repeat("y", payloadSize)).WithToken(message.Token{}), Round: math.MaxInt64}},
-		Routes:      &wire.Routes{Subscriptions: math.MaxUint64, Stripes: slices.Repeat([]wire.Route{{Weight: 255, Departure: 1}}, roster.MaxStripeCount)},
+		Routes:      &wire.Routes{Subscriptions: math.MaxUint64, DefersOffers: true, Stripes: slices.Repeat([]wire.Route{{Weight: 255, Departure: 1}}, roster.MaxStripeCount)},
 		HeadRequest: new(chain.Height(chain.MaxPosition)), Heads: reply, ListRequest: &span, Lists: reply,
 		Epoch: []byte{1}, DirectoryMessage: []byte{2}, Bitmap: []byte{3}, Loss: new(reply.Checkpoints[0].GetSignedHeader()),
 		UnknownFields: []extension.Field{{Tag: 1}, {Tag: extension.Critical - 1, Value: []byte("value")}},

@@ -20,6 +20,8 @@ func (set StripeSet) Count() int { return bits.OnesCount64(uint64(set)) }
 type Routes struct {
 	// Subscriptions are the stripes that the sender asks the receiver to push.
 	Subscriptions StripeSet
+	// DefersOffers: the receiver's offers of pushed messages may await its next frame.
+	DefersOffers bool
 	// Stripes has an element for each stripe, or none if the sender takes no pushes.
 	Stripes []Route
 }

@@ -40,7 +40,8 @@ func (behavior *badParent) RewriteActions(now clock.Local, actions *node.Actions
 	lead := wire.NewDelay(time.Duration(behavior.colluder.Adversary.Settings.Count) * time.Millisecond)
 	behavior.colluder.RewriteSentFrames(actions, func(link *Link, frame *wire.Frame) {
 		if frame.Routes != nil {
-			frame.Routes = &wire.Routes{Subscriptions: frame.Routes.Subscriptions, Stripes: slices.Clone(frame.Routes.Stripes)}
+			frame.Routes = new(*frame.Routes)
+			frame.Routes.Stripes = slices.Clone(frame.Routes.Stripes)
 			for index, route := range frame.Routes.Stripes {
 				frame.Routes.Stripes[index].Departure = min(route.Departure, max(route.Departure, lead+1)-lead)
 			}
