@@ -119,7 +119,7 @@ type Submission struct {
 	Passphrase Passphrase
 	// To is the ID of a question's tip, or of an answer's question.
 	To string
-	// IsSigned shows the recipient of a question this desk's name, as the operator has certified it.
+	// IsSigned shows this desk's certified name to the recipient of a question, or with IsPublic to all readers of a tip.
 	IsSigned bool
 	// LinkedCount is that of the latest Receipt for the tip's Secret. It keeps the leak budget beyond the node's retention.
 	LinkedCount int

@@ -63,7 +63,10 @@ const (
 
 // Annotation is the part of an Entry that is zero unless it was sent with a Secret. The node has verified it.
 type Annotation struct {
-	AcceptsReplies bool `json:"accepts_replies,omitempty"`
+	// DeskName is the certified name of the desk that has signed this tip of a public feed. It is empty once the
+	// operator has revoked that desk, or has replaced its key or the signing key.
+	DeskName       string `json:"desk_name,omitempty"`
+	AcceptsReplies bool   `json:"accepts_replies,omitempty"`
 	// AuthorKey is hexadecimal. A tip and its amendments share it, and nobody without their Secret can use it.
 	AuthorKey string `json:"author_key,omitempty"`
 	// Kind is KindCorrection, KindRetraction, or empty for a tip.

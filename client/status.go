@@ -15,6 +15,9 @@ type Status struct {
 	// NeedsConsent: one of Warnings IsExposure, and the operator has not declared the network not anonymous.
 	NeedsConsent bool `json:"needs_consent"`
 
+	// Notices are those of ListNotices.
+	Notices []Notice `json:"notices,omitempty"`
+
 	// Index is the node's position in the roster.
 	Index   uint32 `json:"index"`
 	IsRelay bool   `json:"relay"`

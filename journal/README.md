@@ -135,6 +135,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [What a sender is told](submission-answers.md)
 - [Safe defaults: consent, uptime and withdrawn text](safe-defaults.md)
 - [Paired devices and counts per person](paired-devices.md)
+- [The operator's notices, and names under public feeds](notices-and-names.md)
 - [The web inbox and the reading paths](web-inbox.md)
 - [Forwarding to a webhook](webhook-forwarding.md)
 - [Forwarding at the peak rate, chat templates and notifications](chat-and-notifications.md)

@@ -186,7 +186,7 @@ func checkOpenAPIDescription(ctx context.Context, t *testing.T, node devnet.Node
 		"PUT /v1/exclusions/a?match=spam&whole_words=true", "GET /v1/exclusions", "GET /v1/messages?exclude=true&fingerprints=true", "DELETE /v1/exclusions/a",
 		"GET /v1/broadcasts/" + receipt.ID, "GET /v1/channels", "DELETE /v1/channels/a", "GET /v1/messages", "GET /v1/messages/stream",
 		"PUT /v1/backfill/search?match=first&since=2027-01-08T17:00:00Z", "GET /v1/backfill/search", "GET /v1/backfill/messages",
-		"GET /v1/messages/search?text=SECOND", "GET /v1/status", "GET /metrics", "GET /openapi.yaml", "DELETE /v1/backfill/search",
+		"GET /v1/messages/search?text=SECOND", "GET /v1/status", "GET /v1/notices", "GET /metrics", "GET /openapi.yaml", "DELETE /v1/backfill/search",
 	} {
 		api.checkResponse(ctx, requestLine, "", 200)
 	}

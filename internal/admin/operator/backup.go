@@ -212,7 +212,7 @@ func (registry *registry) markRestored() error {
 	}
 	registry.IsRestored, registry.IsAlone, registry.Listing.IsRecovered = true, false, false
 	registry.RestoredRevision, registry.NeedsSerialGap = registry.Revision, registry.Serial != 0
-	registry.NewlySetNames = nil
+	registry.NewlySetNames, registry.Board = nil, NoticeBoard{} // A notice may have been withdrawn since.
 	hasUnnamedMembers := CountUnnamedMembers(desks) > 0
 	for _, desk := range desks {
 		// Revoke cancels invitations, so this one is later, and the desk may be a member by now.

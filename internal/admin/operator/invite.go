@@ -104,7 +104,7 @@ func (operator *Operator) issueInvitations(
 			if desk == nil {
 				invitee.applyTo(result.Desk)
 				registry.recordFounder(result.Desk)
-				if err := registry.recordUnknownRevocation(result.Desk); err != nil {
+				if err := cmp.Or(registry.reserveName(invitee.Name), registry.recordUnknownRevocation(result.Desk)); err != nil {
 					return err
 				}
 			}

@@ -121,6 +121,8 @@ type Network struct {
 	MoveCount uint64 `json:"move_count,omitempty"`
 	// FounderNames are those of the first FounderCount desks that were invited.
 	FounderNames []string `json:"founder_names,omitempty"`
+	// Board has the operator's notices.
+	Board NoticeBoard `json:"notice_board,omitzero"`
 	// Overrides are the parameters that do not follow the defaults.
 	Overrides []Override `json:"overrides"`
 	// NewlySetNames are the parameters that were set while the registry awaited Recover, which keeps their values.
@@ -137,6 +139,8 @@ type registry struct {
 	isSnapshot bool
 	// keyByFoldedName indexes deskBucket. It is nil until findDeskByName needs it.
 	keyByFoldedName map[string]string
+	// namesBySkeleton is nil until reserveName needs it.
+	namesBySkeleton map[string]string
 }
 
 // createRegistry builds the file under another name, so that it never exists empty.

@@ -127,13 +127,15 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	}
 	workers.Go(func() { server.runPublisher(runCtx) })
 	workers.Go(func() { server.announceAddresses(runCtx) })
+	noticeLists := make(chan *roster.NoticeList)
+	workers.Go(func() { server.announceNotices(runCtx, noticeLists) })
 	workers.Go(func() { server.sampleHealth(runCtx) })
 	workers.Go(func() { server.sendCanaries(runCtx) })
 	options.Logger.Info("operator service started", "join_address", addresses.Join, "metrics_address", addresses.GetMetricsAddress())
 	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), desk.AddObserver(desk.AddObserver(daemon.Options{
 		Logger: options.Logger, SendOffer: server.addDirectoryOffer, ObserveStatus: server.monitor.observeStatus,
 		RosterFileChanges: server.rosterFileChanges, RecordPortSurvey: server.health.recordPortSurvey, FetchNameCertificate: server.certifyOwnName,
-		SurveyInterval: options.SurveyInterval,
+		SurveyInterval: options.SurveyInterval, NoticeLists: noticeLists,
 	}, server.surveyDirectories), server.followSurveys))
 	if nodeErr != nil && state.newest == nil && state.network.Serial != 0 {
 		nodeErr = fmt.Errorf("%w: %w", errRosterLost, nodeErr)

@@ -58,6 +58,8 @@ type Gossip struct {
 	Config
 	// addressList may be nil or outdated. GetAddressList reads it.
 	addressList *roster.AddressList
+	// noticeList may be nil or outdated. GetNoticeList reads it.
+	noticeList *roster.NoticeList
 	// Rosters is shared with the node, which adds and activates them.
 	Rosters     *roster.History
 	environment Environment
@@ -175,6 +177,7 @@ func (gossip *Gossip) HandleFrame(now clock.Instant, id wire.LinkID, frame *wire
 		gossip.HandleDirectoryMessage(now, neighbor.peer, frame.DirectoryMessage)
 	}
 	gossip.exchangeAddressLists(neighbor, frame)
+	gossip.exchangeNoticeLists(neighbor, frame)
 }
 
 func (gossip *Gossip) applyFrame(now clock.Instant, neighbor *link, frame *wire.Frame) error {

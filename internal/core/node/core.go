@@ -87,6 +87,8 @@ type Core interface {
 	HandleRosterChunkStored(now clock.Local, isValid bool)
 	// HandleAddressList adds a verified list of this network, and ignores an outdated one. Gossip spreads it.
 	HandleAddressList(list *roster.AddressList)
+	// HandleNoticeList is the same for the operator's notices.
+	HandleNoticeList(list *roster.NoticeList)
 	// HandleKeyRefusal reports that the operator's service refuses this node's key, and that the
 	// relays use the roster with serialInForce. The node counts as revoked until it has that roster or a later one,
 	// or until a call with 0.
@@ -160,6 +162,8 @@ type Status struct {
 	Chain        ChainStatus
 	Directory    directory.Status
 	Download     DownloadStatus
+	// Notices may be nil.
+	Notices *roster.NoticeList
 
 	Self                     roster.Index
 	IsRelay, IsOutboundRelay bool

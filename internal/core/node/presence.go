@@ -50,6 +50,9 @@ func describeRelayShortage(members *roster.Roster, bitmap *availability.Bitmap) 
 // HandleAddressList implements Core.
 func (node *Node) HandleAddressList(list *roster.AddressList) { node.gossip.AddAddressList(list) }
 
+// HandleNoticeList implements Core.
+func (node *Node) HandleNoticeList(list *roster.NoticeList) { node.gossip.AddNoticeList(list) }
+
 // takeRosterView returns Actions.Roster.
 func (node *Node) takeRosterView() *roster.Roster {
 	activated, list := node.activatedRoster, node.gossip.GetAddressList()

@@ -54,6 +54,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		PendingCount: node.sender.CountPending(), Delays: node.prober.GetDelays(), Counters: node.counters,
 	}
 	status.IsActivationUnconfirmed = node.isActivationUnconfirmed
+	status.Notices = node.gossip.GetNoticeList()
 	status.KnownRosterSerial, status.TreeRate = node.rosters.GetKnownSerial(), node.roster.GetTreeRate(status.Self)
 	status.NeighborRosterSerial, status.NeighborRosterHolderCount = node.gossip.GetNeighborRosterSerial()
 	status.OutboundLinkCount, status.InboundLinkCount = node.gossip.CountLinks()

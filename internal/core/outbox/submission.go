@@ -60,6 +60,8 @@ type Submission struct {
 	Refusal error
 	// EncodePayload, if not nil, returns the payload of the next message of channel, or a refusal. Payload then only identifies repeats.
 	EncodePayload func(channel Channel) ([]byte, error)
+	// SignPayload, if not nil, returns a suffix for the payload. id is that of the message without the suffix.
+	SignPayload func(key message.ChannelKey, id message.ID) []byte
 }
 
 // Owner is an opaque mark of the client that has submitted a broadcast. It is stored as long as the

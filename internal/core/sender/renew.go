@@ -39,6 +39,10 @@ func (env *environment) signSubmission(now clock.Network, channel outbox.Channel
 		draft.Form = message.FormRenewed
 	}
 	signed, err := draft.Sign(env.Roster.NetworkID(), channel.Key)
+	if err == nil && submission.SignPayload != nil {
+		draft.Payload = slices.Concat(draft.Payload, submission.SignPayload(channel.Key, signed.ID()))
+		signed, err = draft.Sign(env.Roster.NetworkID(), channel.Key)
+	}
 	if err != nil {
 		return nil, outbox.Renewal{}, err
 	}

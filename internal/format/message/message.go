@@ -23,6 +23,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"treecast/internal/format/keys"
 )
@@ -279,6 +280,16 @@ func (message *Message) getFinalDistance() uint32 {
 func (message *Message) Payload() []byte {
 	signed := message.getSigned()
 	return signed[message.getPayloadOffset() : len(signed)-message.getSignatureSize()]
+}
+
+// ComputeTruncatedID returns the ID that the message would have with only the first payloadSize bytes of its payload.
+func (message *Message) ComputeTruncatedID(network keys.NetworkID, payloadSize int) (ID, error) {
+	encoded := slices.Concat(message.getSigned()[:message.getPayloadOffset()+payloadSize], make([]byte, message.getSignatureSize()))
+	truncated, err := ParseTrusted(network, encoded)
+	if err != nil {
+		return ID{}, err
+	}
+	return truncated.id, nil
 }
 
 // FindPayload returns the Payload of an encoding that ParseTrusted accepts, without hashing it.

@@ -49,5 +49,10 @@ func (certificate *NameCertificate) Verify(members *Roster) (name string, identi
 	}
 	identity = members.Member(certificate.Index).Keys.Identity
 	isValid = members.GetSigningKey().Verify(certificate.computeDigest(identity), certificate.Signature[:])
-	return string(bytes.TrimRight(certificate.Name[:], "\x00")), identity, isValid
+	return certificate.GetClaimedName(), identity, isValid
+}
+
+// GetClaimedName returns the name without verifying it.
+func (certificate *NameCertificate) GetClaimedName() string {
+	return string(bytes.TrimRight(certificate.Name[:], "\x00"))
 }

@@ -99,6 +99,7 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 		frame.Loss = reader.parseSignedHeader(reader.readBytes(binary.Size(chain.SignedHeader{})))
 	}
 	frame.Addresses = reader.readOptionalBytes(parts&hasAddresses, "address list size", roster.MaxAddressListSize)
+	frame.Notices = reader.readOptionalBytes(parts&hasNotices, "notice list size", roster.MaxNoticeListSize)
 	return frame
 }
 

@@ -32,6 +32,7 @@ const (
 	isHistory
 	hasAddresses
 	hasRoutes
+	hasNotices
 	allParts = 1<<iota - 1
 )
 
@@ -68,7 +69,7 @@ func (frame *Frame) listParts() (parts uint64) {
 		frame.HeadRequest != nil, frame.Heads != nil, frame.ListRequest != nil, frame.Lists != nil, len(frame.Epoch) > 0,
 		len(frame.DirectoryMessage) > 0, len(frame.Bitmap) > 0, frame.RosterOffer != nil, frame.RosterRequest != nil,
 		frame.RosterChunk != nil, len(frame.UnknownFields) > 0 || frame.Rival != nil, len(frame.Pushes) > 0, frame.Loss != nil, frame.IsHistory,
-		len(frame.Addresses) > 0, frame.Routes != nil,
+		len(frame.Addresses) > 0, frame.Routes != nil, len(frame.Notices) > 0,
 	} {
 		if isPresent {
 			parts |= 1 << bit
@@ -114,6 +115,7 @@ func (writer *frameWriter) writeFrame(frame *Frame) {
 		writer.writeBytes(codec.Append(nil, frame.Loss))
 	}
 	writer.writeOptionalBytes(frame.Addresses)
+	writer.writeOptionalBytes(frame.Notices)
 }
 
 func (writer *frameWriter) writeRoutes(routes *Routes) {

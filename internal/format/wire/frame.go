@@ -78,6 +78,8 @@ type Frame struct {
 	RosterChunk   *RosterChunk
 	// Addresses is the encoding of a roster.AddressList, not yet verified.
 	Addresses []byte
+	// Notices is the encoding of a roster.NoticeList, not yet verified.
+	Notices []byte
 	// UnknownFields are the optional extension fields of a later release, which this build skips.
 	UnknownFields []extension.Field
 }

@@ -37,6 +37,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 		Requests:    []wire.Request{{Fingerprint: message.Fingerprint{Hour: math.MaxUint32, High: 1, Low: 2}, IsHistory: true}},
 		IsHistory:   true,
 		Addresses:   []byte("addresses"),
+		Notices:     []byte("notices"),
 		Bodies:      []*message.Message{channel.Sign(1, strings.Repeat("x", payloadSize))},
 		Pushes:      []wire.Push{{Body: channel.Sign(1, strings.Repeat("y", payloadSize)).WithToken(message.Token{}), Round: math.MaxInt64}},
 		Routes:      &wire.Routes{Subscriptions: math.MaxUint64, DefersOffers: true, Stripes: slices.Repeat([]wire.Route{{Weight: 255, Departure: 1}}, roster.MaxStripeCount)},

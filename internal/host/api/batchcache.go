@@ -24,6 +24,7 @@ func readBatch(log LogReader, after string) (entryBatch, error) {
 		for index, entry := range entries {
 			if entry.Gap == nil {
 				documents[index] = query.NewDocument(entry.GetPayload())
+				documents[index].DeskName = entry.GetDeskName()
 			}
 		}
 		return documents
@@ -47,7 +48,7 @@ func (cache *batchCache) readBatch(log LogReader, after string) (entryBatch, err
 		return batch, nil
 	}
 	batch, err := readBatch(log, after)
-	// An annotation changes with later entries, and a gap can end.
+	// An annotation changes with later entries or rosters, and a gap can end.
 	if len(batch.entries) > 0 && !slices.ContainsFunc(batch.entries, func(entry inboxlog.Entry) bool { return entry.Annotation != nil || entry.Gap != nil }) {
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()

@@ -23,7 +23,7 @@ var commonParameterNames = []string{"kind", "lookup", "timeout", "accept_exposur
 
 // parameterNamesByKind lists the other parameters of a submission.
 var parameterNamesByKind = map[client.Kind][]string{
-	client.KindTip:        {"channel", "new_channel", "expected_tag", "unlimited", "public", "last"},
+	client.KindTip:        {"channel", "new_channel", "expected_tag", "unlimited", "public", "last", "signed"},
 	client.KindQuestion:   {"to", "signed"},
 	client.KindAnswer:     {"to", "linked_count", "last_revision"},
 	client.KindCorrection: {"linked_count", "last_revision", "tip_published"},
@@ -100,7 +100,13 @@ func (handler *handler) prepareConversation(request *http.Request, query url.Val
 	if err != nil {
 		return nil, err
 	}
-	if parsed.Text = submission.Payload; parsed.Kind != client.KindTip || parsed.Secret != nil || parsed.Keyring != nil {
+	parsed.Text = submission.Payload
+	switch isSignedTip, hasSecret := parsed.Kind == client.KindTip && parsed.IsSigned, parsed.Secret != nil || parsed.Keyring != nil; {
+	case isSignedTip && (!submission.IsPublic || hasSecret): // A keyring would list this desk's name beside anonymous tips.
+		err = newError(client.CodeInvalidRequest, "a signed tip needs public=true and a channel, and takes neither a secret nor a passphrase")
+	case isSignedTip:
+		err = handler.backend.GetConversationLog().SignFeedTip(request.Context(), submission)
+	case parsed.Kind != client.KindTip || hasSecret:
 		draft, err = handler.backend.GetConversationLog().NewDraft(request.Context(), parsed, submission)
 	}
 	return draft, err

@@ -82,7 +82,7 @@ func (encoder *entryEncoder) appendEntry(buffer []byte, entry inboxlog.Entry) []
 	if entry.Message.IsLast() {
 		buffer = append(buffer, `,"last":true`...)
 	}
-	if entry.Annotation != nil && entry.Annotation.AuthorKey != "" {
+	if entry.Annotation != nil && (entry.Annotation.AuthorKey != "" || entry.Annotation.DeskName != "") {
 		members, _ := json.Marshal(entry.Annotation.Annotation) // No field can fail.
 		buffer = append(append(buffer, ','), members[1:len(members)-1]...)
 	}

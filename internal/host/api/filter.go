@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"treecast/client"
+	"treecast/internal/format/byline"
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
@@ -102,7 +103,7 @@ func (filter *entryFilter) matchesID(entry inboxlog.Entry) bool {
 	if entry.Gap != nil || !slices.Contains(filter.tipIDs, entry.Message.ID()) {
 		return false
 	}
-	return (&entryFilter{query: filter.fixedQuery, tag: filter.tag}).matchesMessage(entry.Message.Tag(), entry.GetPayload())
+	return (&entryFilter{query: filter.fixedQuery, tag: filter.tag}).matchesOwnText(entry)
 }
 
 func (filter *entryFilter) isEmpty() bool { return filter.query.IsEmpty() && len(filter.tag) == 0 }
@@ -110,7 +111,21 @@ func (filter *entryFilter) isEmpty() bool { return filter.query.IsEmpty() && len
 func (filter *entryFilter) buildPlan() *query.Plan { return query.NewPlan(filter.query, filter.tag) }
 
 func (filter *entryFilter) matchesMessage(tag message.Tag, payload []byte) bool {
-	return bytes.HasPrefix(tag[:], filter.tag) && filter.query.MatchesPayload(payload)
+	return filter.matchesSignedMessage(tag, payload, "")
+}
+
+func (filter *entryFilter) matchesSignedMessage(tag message.Tag, payload []byte, deskName string) bool {
+	return bytes.HasPrefix(tag[:], filter.tag) && filter.query.MatchesTip(payload, deskName)
+}
+
+func (filter *entryFilter) matchesOwnText(entry inboxlog.Entry) bool {
+	return filter.matchesSignedMessage(entry.Message.Tag(), entry.GetPayload(), entry.GetDeskName())
+}
+
+// mayMatchByline reports whether a stored payload would match if its byline were valid, with or without the name.
+func (filter *entryFilter) mayMatchByline(tag message.Tag, payload []byte) bool {
+	text, credential := byline.Split(payload)
+	return text != nil && (filter.matchesSignedMessage(tag, text, credential.ClaimedName) || filter.matchesMessage(tag, text))
 }
 
 // matchesEntry is true for a gap that may stand for a matching message.
@@ -121,7 +136,7 @@ func (filter *entryFilter) matchesEntry(entry inboxlog.Entry) bool {
 	if entry.Gap != nil {
 		return !entry.Gap.Missed.HasTag() || bytes.HasPrefix(entry.Gap.Missed.Tag[:], filter.tag)
 	}
-	return filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) || filter.matchesAmendedTip(entry) || filter.matchesID(entry)
+	return filter.matchesOwnText(entry) || filter.matchesAmendedTip(entry) || filter.matchesID(entry)
 }
 
 // selectEntries returns the entries of batch for which matchesEntry is true.

@@ -103,6 +103,7 @@ func newHandler(token, sessionDirectory string, backend Backend, log Storage) *h
 		{http.MethodGet, "/v1/exclusions", accessRead, nil, handler.serveExclusionList},
 		{http.MethodPut, exclusionPathPrefix + "{name}", accessCurate, []string{"match", "whole_words"}, handler.serveExclusionCreation},
 		{http.MethodDelete, exclusionPathPrefix + "{name}", accessCurate, nil, handler.serveExclusionRemoval},
+		{http.MethodGet, "/v1/notices", accessStatus, nil, handler.serveNotices},
 		{http.MethodGet, "/v1/status", accessStatus, nil, handler.serveStatus},
 		{http.MethodGet, "/metrics", accessMetrics, nil, handler.serveMetrics},
 		{http.MethodGet, "/openapi.yaml", accessAnyToken, nil, serveOpenAPIDescription},
@@ -207,7 +208,7 @@ func parseQuery(rawQuery string, parameterNames []string) (url.Values, error) {
 
 type responseBody interface {
 	client.Outbox | client.Receipt | client.Status | client.Credential | client.ChannelList | client.ChannelClosure | client.WatchList |
-		client.ExclusionList | client.KeyringPage | client.NewKeyring | client.Pairing |
+		client.ExclusionList | client.KeyringPage | client.NewKeyring | client.Pairing | client.NoticeList |
 		client.NamedToken | client.TokenList | client.ReplyList | client.Annotation | *client.Error | struct{}
 }
 

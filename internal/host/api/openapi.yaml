@@ -27,7 +27,7 @@ paths:
         - {name: queue, in: query, schema: {type: boolean}, description: "A desk that is cut off stores the tip instead of answering busy, unless it continues an anonymous channel."}
         - {name: kind, in: query, schema: {type: string, enum: [tip, question, answer, correction, retraction]}, description: "By default tip, the only kind with a channel. An answer, correction or retraction needs the secret of its tip."}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/Digest"}, description: "The ID of a question's tip, or of an answer's question."}
-        - {name: signed, in: query, schema: {type: boolean}, description: "Show the recipient of a question this desk's name, as the operator has certified it."}
+        - {name: signed, in: query, schema: {type: boolean}, description: "Show this desk's certified name to the recipient of a question, or with public to all readers of a tip. Such a tip has at most 3,456 bytes and no secret."}
         - {name: last_revision, in: query, schema: {type: integer, minimum: 0}, description: "The highest revision of a receipt for the secret. A correction then supersedes those that the node lacks."}
         - {name: linked_count, in: query, schema: {type: integer, minimum: 0}, description: "That of the latest receipt for the secret. It keeps the leak budget beyond the node's retention."}
         - {name: tip_published, in: query, schema: {type: boolean}, description: "The tip of this amendment has left its desk. Without it, a node that lacks the tip refuses a correction with tip_unknown, and sends a retraction without its reason."}
@@ -429,6 +429,24 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/notices:
+    get:
+      operationId: listNotices
+      summary: List the operator's current notices
+      responses:
+        "200":
+          description: The notices at network_time.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [notices, revision, network_time]
+                properties:
+                  notices: {$ref: "#/components/schemas/Notices"}
+                  revision: {type: integer, description: "Rises with each change, and is at least the id of each notice. It is 0 until the node has heard of one."}
+                  network_time: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Error"}
   /v1/exclusions:
     get:
       operationId: listExclusions
@@ -632,7 +650,7 @@ components:
   parameters:
     After: {name: after, in: query, schema: {type: string}, description: The cursor to start after. By default the start of the log.}
     BackfillAfter: {name: after, in: query, schema: {type: string}, description: "A cursor from this endpoint, or end to get only the cursor of the end. By default the first entry."}
-    Match: {name: match, in: query, schema: {type: string}, description: 'Only messages that match this query of words, "phrases", lang:CODE, OR, NOT and parentheses. Up to 1,024 bytes and 64 terms.'}
+    Match: {name: match, in: query, schema: {type: string}, description: 'Only messages that match this query of words, "phrases", lang:CODE, desk:"NAME", OR, NOT and parentheses. Up to 1,024 bytes and 64 terms.'}
     Text: {name: text, in: query, schema: {type: string}, description: Only messages that contain each of these words. No character is an operator.}
     Tag: {name: tag, in: query, schema: {type: string, pattern: "^([0-9a-f]{32}){1,2}$"}, description: "Only this channel: its tag, or the first half of it."}
     Watch: {name: watch, in: query, schema: {type: string}, description: "Only the matches of the watch with this name, or with * those of any watch."}
@@ -848,6 +866,7 @@ components:
         kept_cursor: {type: string, description: "Present if the entry is kept apart from the log. As until, it starts a search here. The entry's cursor is the one that it had in the log, or empty."}
         archived: {type: boolean, description: Present in a kept message that was never in this node's log.}
         fingerprint: {type: string, format: byte, description: "64 bytes. Two texts are nearly identical if at least 70% of the offsets at which either has a byte other than 0 are equal."}
+        desk_name: {type: string, description: "The certified name of the desk that has signed this tip of a public feed. It is absent once the operator has revoked that desk, or has replaced its key or the signing key."}
         accepts_replies: {type: boolean, description: Present in a tip that was sent with a secret.}
         author_key: {type: string, description: "A tip and its amendments share it, and nobody without their secret can use it."}
         kind: {type: string, enum: [correction, retraction], description: Absent in a tip.}
@@ -901,6 +920,18 @@ components:
         month_bytes: {type: integer, description: Downloaded for backfill and searches in this calendar month.}
         monthly_limit_bytes: {type: integer}
         held_bytes: {type: integer, description: The part of the archive that this relay stores.}
+    Notices:
+      type: array
+      description: The operator's notices that are neither withdrawn nor expired, oldest first. The node has verified their signature.
+      items:
+        type: object
+        additionalProperties: false
+        required: [id, posted_at, expires_at, text]
+        properties:
+          id: {type: integer, description: The same at every desk. A later notice has a higher one.}
+          posted_at: {type: string, format: date-time}
+          expires_at: {type: string, format: date-time}
+          text: {type: string, description: "Plain text of up to 1,000 bytes."}
     Status:
       type: object
       additionalProperties: false
@@ -942,6 +973,7 @@ components:
         burst_size: {type: integer, description: The attempts per burst.}
         broadcast_rate: {type: number, description: The network's broadcasts per second.}
         admission_probability: {type: number, description: The share of submissions that are admitted.}
+        notices: {$ref: "#/components/schemas/Notices"}
         needs_consent: {type: boolean, description: "An anonymous broadcast needs accept_exposure, because of the warning network_too_small, too_few_relays or uptime_too_low. It is false if the operator has set not_anonymous."}
         pending_count: {type: integer, description: Always 0 for a named token.}
         scopes: {$ref: "#/components/schemas/Scopes"}

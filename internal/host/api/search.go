@@ -59,10 +59,10 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 			if isMatch {
 				matchedTag, matchedPayload = tag, append(matchedPayload[:0], payload...)
 			}
-			return isMatch || scannedSize >= maxScannedSize
+			return isMatch || scannedSize >= maxScannedSize || filter.mayMatchByline(tag, payload)
 		},
 		Visit: func(entry inboxlog.Entry) bool {
-			isKnownMatch := entry.Gap == nil && entry.Message.Tag() == matchedTag && bytes.Equal(entry.GetPayload(), matchedPayload)
+			isKnownMatch := entry.Gap == nil && entry.GetDeskName() == "" && entry.Message.Tag() == matchedTag && bytes.Equal(entry.GetPayload(), matchedPayload)
 			if isKnownMatch || filter.matchesEntry(entry) {
 				results.addEntry(entry)
 			}
@@ -72,7 +72,7 @@ func (handler *handler) serveSearch(writer http.ResponseWriter, request *http.Re
 	}
 	// The scan tests no ID, so the tips that a watch selects by theirs come first.
 	for _, id := range filter.tipIDs {
-		if entry, err := handler.findMessage(id); err == nil && search.Until == "" && filter.matchesID(entry) && !filter.matchesMessage(entry.Message.Tag(), entry.GetPayload()) {
+		if entry, err := handler.findMessage(id); err == nil && search.Until == "" && filter.matchesID(entry) && !filter.matchesOwnText(entry) {
 			results.addEntry(entry)
 		} else if err != nil && client.GetErrorCode(err) != client.CodeNotFound {
 			return err

@@ -86,6 +86,7 @@ func convertStatus(status Status) client.Status {
 		Download: convertDownloadStatus(status),
 		Counters: map[string]uint64{},
 	}
+	converted.Notices = ConvertNotices(status.Notices.ListCurrent(status.Time.Network))
 	if epoch := status.Chain.Epoch; epoch != nil {
 		for _, directory := range epoch.GetTerm().Directories {
 			converted.Chain.Directories = append(converted.Chain.Directories, uint32(directory.Member))

@@ -33,8 +33,8 @@ func (fixture *fixture) createSessionOf(t *testing.T, token string) string {
 func TestEachScopeAllowsOnlyItsRoutes(t *testing.T) {
 	desk := newFixture(t, &fakeBackend{})
 	for scope, allowedPrefixes := range map[string][]string{
-		"read":    {"GET /v1/messages", "GET /v1/backfill", "GET /v1/replies", "GET /v1/keyring", "GET /v1/authors", "GET /v1/pins", "GET /v1/watches", "PATCH /v1/watches", "GET /v1/exclusions", "GET /v1/status", "POST /v1/login-codes"},
-		"send":    {"POST /v1/broadcasts", "POST /v1/passphrases", "GET /v1/broadcasts", "PATCH /v1/broadcasts", "DELETE /v1/broadcasts", "GET /v1/channels", "DELETE /v1/channels", "GET /v1/status"},
+		"read":    {"GET /v1/messages", "GET /v1/backfill", "GET /v1/replies", "GET /v1/keyring", "GET /v1/authors", "GET /v1/pins", "GET /v1/watches", "PATCH /v1/watches", "GET /v1/exclusions", "GET /v1/status", "GET /v1/notices", "POST /v1/login-codes"},
+		"send":    {"POST /v1/broadcasts", "POST /v1/passphrases", "GET /v1/broadcasts", "PATCH /v1/broadcasts", "DELETE /v1/broadcasts", "GET /v1/channels", "DELETE /v1/channels", "GET /v1/status", "GET /v1/notices"},
 		"curate":  {"PUT /v1/backfill", "DELETE /v1/backfill", "PUT /v1/pins", "DELETE /v1/pins", "PUT /v1/watches", "PATCH /v1/watches", "DELETE /v1/watches", "PUT /v1/exclusions", "DELETE /v1/exclusions"},
 		"metrics": {"GET /metrics"},
 	} {

@@ -66,6 +66,7 @@ type commandLine struct {
 	Forward  forwardCommand  `cmd:"" help:"Post deliveries to a webhook, in order and at least once."`
 	Token    tokenCommand    `cmd:"" help:"Create, list and revoke API tokens with limited scopes."`
 	Device   deviceCommand   `cmd:"" help:"Pair, list and revoke phones and other computers, or use another desk from this one."`
+	Notices  noticesCommand  `cmd:"" help:"Print the operator's current notices."`
 	Status   statusCommand   `cmd:"" help:"Print a node's health."`
 	Version  versionCommand  `cmd:"" help:"Print the version."`
 

@@ -39,9 +39,9 @@ type groupPrinter struct {
 // maxPrintedGroupCount bounds groupPrinter.firstIDs.
 const maxPrintedGroupCount = 1 << 14
 
-// findSimilarID returns the ID of the earlier message that entry resembles, or "". An amendment or an amended tip resembles none.
+// findSimilarID returns the ID of the earlier message that entry resembles, or "". An amendment, or an amended or signed tip, resembles none.
 func (printer *groupPrinter) findSimilarID(entry client.Entry) string {
-	if entry.Fingerprint == nil || entry.Kind != "" || entry.Status != "" {
+	if entry.Fingerprint == nil || entry.Kind != "" || entry.Status != "" || entry.DeskName != "" {
 		return ""
 	}
 	if printer.firstIDs == nil || len(printer.firstIDs) >= maxPrintedGroupCount {

@@ -31,6 +31,7 @@ type operatorCommand struct {
 	Parameters       parametersCommand       `cmd:"" help:"List the network's parameters."`
 	Set              setCommand              `cmd:"" help:"Change parameters, unless that would break the anonymity promise."`
 	TreeRate         treeRateCommand         `cmd:"" help:"Let a busy desk send more tips per second. All members see its rate."`
+	Notice           operatorNoticeCommand   `cmd:"" help:"List, post or withdraw the signed notices that every desk shows."`
 	Status           operatorStatusCommand   `cmd:"" help:"Print the network's health."`
 	Backup           backupCommand           `cmd:"" help:"Copy the state, without the operator key, to a new directory."`
 	Recover          recoverCommand          `cmd:"" help:"Continue after restoring a backup, or after the network got a roster that this state did not sign. It adopts that roster's members. After a theft, run rotate-signing-key first: it then undoes that roster."`

@@ -43,6 +43,7 @@ type sendCommand struct {
 	NewChannel bool         `help:"Refuse the broadcast if the channel's name is in use, instead of linking it to the earlier ones."`
 	Unlimited  bool         `help:"Open the channel without a length limit, and so without the anonymity promise."`
 	Public     bool         `help:"Send in a feed: an unlimited, fast channel that shows this node as its sender. Needed on each of its broadcasts."`
+	Signed     bool         `help:"With --public, show every reader this desk's name, as the operator has certified it. The payload has at most 3,456 bytes then."`
 	Last       bool         `help:"End the channel with this broadcast, and tell its readers."`
 	SecretFile *string      `placeholder:"FILE" help:"Like --keyring, let the tip be answered, corrected and retracted, but write the only copy of its secret to the new FILE. The payload has at most 3,840 bytes then."`
 	Text       *string      `arg:"" optional:"" help:"The payload, 1 to 4,096 bytes. Without it, or with -, standard input is sent unchanged."`
@@ -69,6 +70,9 @@ func (command *sendCommand) Validate() error {
 	if command.Channel != nil && *command.Channel == "" {
 		return errors.New("--channel is empty; omit the flag to broadcast without a channel")
 	}
+	if command.Signed && (!command.Public || command.SecretFile != nil || command.Keyring) {
+		return errors.New("--signed needs --public and --channel, and takes neither --keyring nor --secret-file")
+	}
 	return cmp.Or(command.checkSource(command.SecretFile != nil, false), command.BroadcastFlags.Validate())
 }
 
@@ -93,7 +97,7 @@ func (command *sendCommand) Run() error {
 	}
 	submission := client.Submission{
 		Payload: payload, IsUnlimited: command.Unlimited, IsNewChannel: command.NewChannel,
-		IsPublic: command.Public, IsLast: command.Last, IsLookup: file.tipID != "" || file.isRetracted,
+		IsPublic: command.Public, IsSigned: command.Signed, IsLast: command.Last, IsLookup: file.tipID != "" || file.isRetracted,
 	}
 	if command.Channel != nil {
 		submission.Channel = string(*command.Channel)

@@ -112,6 +112,7 @@ func printStatus(status client.Status) {
 	}
 	fmt.Printf("Clock:    network time is %+.3f s from this host's\n", status.ClockOffsetSeconds)
 	printWarnings(status.Warnings)
+	printNotices(status.Notices)
 }
 
 func printChainStatus(status client.ChainStatus) {

@@ -101,6 +101,10 @@ func formatEntry(entry client.Entry, isTerminal bool) string {
 
 func describeEntry(entry client.Entry) string {
 	switch gap := entry.Gap; {
+	case gap == nil && entry.DeskName != "": // The name precedes the tag, where no payload can put it.
+		name := entry.DeskName
+		entry.DeskName = ""
+		return fmt.Sprintf("signed: %q %s", name, describeEntry(entry))
 	case gap == nil:
 		return fmt.Sprintf("%.*s #%d%s  %s", tagDigitCount, entry.Tag, entry.Sequence, describeAnnotation(entry), escapePayload(entry.Payload))
 	case gap.Kind == client.GapChannel:

@@ -32,7 +32,7 @@ func (desk Desk) parseCertificate(encoded []byte) (roster.NameCertificate, error
 	return certificate, nil
 }
 
-// loadCertificate asks the operator only if the stored certificate is invalid, because the request shows that the desk is about to sign a question.
+// loadCertificate asks the operator only if the stored certificate is invalid, because the request shows that the desk is about to sign a question or a feed.
 func (desk Desk) loadCertificate(ctx context.Context) (roster.NameCertificate, error) {
 	encoded, _ := os.ReadFile(desk.CertificateFile) // An unreadable file is an invalid certificate.
 	certificate, err := desk.parseCertificate(encoded)
@@ -49,5 +49,5 @@ func (desk Desk) loadCertificate(ctx context.Context) (roster.NameCertificate, e
 	if desk.FetchCertificate == nil {
 		code = client.CodeInvalidRequest
 	}
-	return certificate, newError(code, "a signed question needs the operator's certificate of this desk's name: %v", err)
+	return certificate, newError(code, "a signed message needs the operator's certificate of this desk's name: %v", err)
 }

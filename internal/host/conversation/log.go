@@ -12,6 +12,7 @@ import (
 	"treecast/client"
 	"treecast/internal/core/inbox"
 	"treecast/internal/core/recent"
+	"treecast/internal/format/byline"
 	"treecast/internal/format/message"
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/store"
@@ -39,6 +40,7 @@ type Log struct {
 	lastFileFailure atomic.Pointer[fileFailure]
 	index           index
 	frames          recent.Map[message.ID, *frame]
+	bylines         bylineCache
 }
 
 // NewLog returns the view of stored for the clients of desk. The caller must run Follow.
@@ -149,10 +151,11 @@ func (log *Log) FindStatus(author [keySize]byte) (annotation client.Annotation, 
 	return annotation, err
 }
 
-// annotateEntry sets entry.Annotation if the entry is a frame.
+// annotateEntry sets entry.Annotation if the entry is a frame or has a byline.
 func (log *Log) annotateEntry(ctx context.Context, entry *inboxlog.Entry) (isVisible bool, err error) {
 	f := log.getFrame(entry.Message)
 	if f == nil || f.kind == frameSealed {
+		log.annotateByline(entry)
 		return f == nil, nil
 	}
 	if err := log.updateIndex(ctx); err != nil {
@@ -219,6 +222,9 @@ func (log *Log) mayTipMatch(ctx context.Context, author authorKey, mayMatch func
 
 // listSearchedTexts is the searchindex.TextLister for SearchEntries. A frame with an invalid signature is an ordinary tip.
 func listSearchedTexts(payload []byte) [][]byte {
+	if text, credential := byline.Split(payload); text != nil {
+		return [][]byte{payload, text, []byte(credential.ClaimedName)}
+	}
 	switch f := splitFrame(payload); {
 	case f == nil || f.kind == frameSealed:
 		return [][]byte{payload}
@@ -267,7 +273,7 @@ func (log *Log) ListPins() ([]inboxlog.Entry, error) {
 
 // AddPin implements api.PinStorage.
 func (log *Log) AddPin(entry inboxlog.Entry) error {
-	if err := log.Store.AddPin(entry); err != nil || entry.Annotation == nil {
+	if err := log.Store.AddPin(entry); err != nil || entry.Annotation == nil || entry.Annotation.AuthorKey == "" {
 		return err
 	}
 	log.invalidateCopies()

@@ -17,6 +17,7 @@ import (
 	"treecast/internal/core/node"
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/clock"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/api"
 	"treecast/internal/host/archivehost"
 	"treecast/internal/host/config"
@@ -56,6 +57,8 @@ type Options struct {
 	ObserveStatus func(ctx context.Context, getStatus func() node.Status)
 	// RosterFileChanges, if not nil, makes the node read roster_file before its next poll.
 	RosterFileChanges <-chan struct{}
+	// NoticeLists, if not nil, carries the arguments of node.Core.HandleNoticeList.
+	NoticeLists <-chan *roster.NoticeList
 	// KeyRefusals, if not nil, carries the arguments of node.Core.HandleKeyRefusal.
 	KeyRefusals <-chan uint64
 	// Drain, if not nil, lets the caller prepare a planned stop.
@@ -153,6 +156,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	if options.WrapCore != nil {
 		core = options.WrapCore(core, nodeConfig)
 	}
+	daemon.noticeFile, daemon.noticeLists = openNoticeFile(mainKeyFile+noticeFileSuffix, member.operator, core), options.NoticeLists
 	daemon.driver = newDriver(core, daemon.transport, local)
 	daemon.driver.roster, daemon.driver.observeReceipt = member.roster, daemon.conversationLog.HandleReceipt
 	daemon.driver.requestRestart = sync.OnceFunc(func() {
@@ -199,6 +203,7 @@ type daemon struct {
 	outboxWriter     *outboxWriter
 	headerFile       *headerFile
 	uptimeFile       *uptimeFile
+	noticeFile       *noticeFile
 	earlierRuns      []outbox.Run
 	rotator          *keyRotator
 	diagnoser        *diagnosis.Diagnoser
@@ -215,6 +220,7 @@ type daemon struct {
 
 	observeStatus func(ctx context.Context, getStatus func() node.Status)
 	keyRefusals   <-chan uint64
+	noticeLists   <-chan *roster.NoticeList
 }
 
 // serve runs all goroutines until ctx ends or one fails, and returns that failure.
@@ -256,6 +262,7 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopHeaderWriter := startWorker(func(ctx context.Context) { daemon.headerFile.writeQueued(ctx, daemon.driver.mixedHeaders) })
 	defer stopHeaderWriter() // after the erasure, which must not wait for it
 	defer startWorker(func(ctx context.Context) { daemon.uptimeFile.run(ctx, backend.getCoreStatus) })()
+	defer startWorker(func(ctx context.Context) { daemon.followNotices(ctx, backend) })()
 	defer startWorker(daemon.conversationLog.Follow)()
 	stopAPIServer := daemon.startAPIServers(backend, fail)
 
@@ -270,7 +277,10 @@ func (daemon *daemon) serve(ctx context.Context) error {
 	stopLoop()
 	hasFailed := failure.Err() != nil
 	if !hasFailed { // a core that has panicked is in an unknown state
-		daemon.driver.runEvent(func(clock.Local) { daemon.driver.core.RequestOutboxWrite() })
+		daemon.driver.runEvent(func(now clock.Local) {
+			daemon.driver.core.RequestOutboxWrite()
+			daemon.noticeFile.final = daemon.driver.core.GetStatus(now).Notices
+		})
 	}
 	stopUpdater()
 	stopRotator()

@@ -52,8 +52,13 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 		return err
 	}
 	defer backfillFile.close()
+	noticeFile, err := openCursorFile(forwarder.CursorPath + noticeFileSuffix)
+	if err != nil {
+		return err
+	}
+	defer noticeFile.close()
 	if file.isNew {
-		if err := forwarder.initializeCursors(ctx, file, backfillFile); err != nil {
+		if err := cmp.Or(noticeFile.storeCursor(""), forwarder.initializeCursors(ctx, file, backfillFile)); err != nil {
 			return err
 		}
 	}
@@ -85,6 +90,7 @@ func (forwarder Forwarder) Run(ctx context.Context) error {
 			cancel(err)
 		}
 	})
+	backfiller.Go(func() { forwarder.followNotices(backfillCtx, queue, noticeFile) })
 	err = follower.followLog(ctx)
 	stopBackfill()
 	backfiller.Wait()

@@ -25,6 +25,7 @@ type ninjsItem struct {
 	PublicationStatus string       `json:"pubstatus"`
 	EditorialNote     string       `json:"ednote"`
 	Headlines         []ninjsValue `json:"headlines"`
+	Byline            string       `json:"by,omitempty"`
 	Bodies            []ninjsValue `json:"bodies"`
 	AlternativeIDs    []ninjsValue `json:"altids,omitempty"`
 }
@@ -68,6 +69,15 @@ func convertToNinjs(entry client.Entry) ninjsItem {
 	}
 	if entry.Amendment != nil {
 		item.Bodies = append(item.Bodies, ninjsValue{"superseded", "text/plain", decodeText(entry.Payload)})
+	}
+	switch {
+	case entry.Kind == KindNotice:
+		item.URI, item.Profile, item.EditorialNote, item.AlternativeIDs = "urn:treecast:"+entry.Tag, "treecast-notice", "A signed notice from the network's operator, not a tip.", nil
+	case entry.Kind == KindNoticeWithdrawal:
+		item.URI, item.Profile, item.EditorialNote, item.AlternativeIDs = "urn:treecast:"+entry.Tag, "treecast-notice", text, nil
+		item.PublicationStatus = "canceled"
+	case entry.DeskName != "":
+		item.Byline, item.EditorialNote = entry.DeskName, "A tip from a desk's public feed, signed under its certified name."
 	}
 	item.applyAnnotation(entry.Annotation)
 	return item

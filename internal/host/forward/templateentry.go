@@ -2,6 +2,7 @@ package forward
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"strings"
 	"time"
@@ -12,12 +13,14 @@ import (
 
 // templateEntry is an entry without any character by which its sender could mention a user, add a link or forge a line of the template.
 type templateEntry struct {
-	// Kind is tip, correction, retraction or gap.
+	// Kind is tip, correction, retraction, gap, notice or notice_withdrawal.
 	Kind string
 	// Title is one line with the entry's kind, status and ID. The sender controls none of its words.
 	Title string
 	// Text is the tip's, or that of its latest correction.
-	Text           string
+	Text string
+	// DeskName is the certified name of a signed tip's desk.
+	DeskName       string
 	ID, TipID, Tag string
 	Sequence       uint32
 	ReceivedAt     time.Time
@@ -37,6 +40,13 @@ func newTemplateEntry(entry client.Entry) templateEntry {
 	switch {
 	case entry.Gap != nil:
 		converted.Kind, converted.Title, payload = "gap", "Tips may be missing from this feed", []byte("The desk reports a gap of the kind "+entry.Gap.Kind+".")
+	case entry.Kind == KindNotice:
+		converted.Title = "Signed by the network's operator: " + entry.Tag
+	case entry.Kind == KindNoticeWithdrawal:
+		converted.Title = "Withdrawn by the network's operator: " + entry.Tag
+	case entry.DeskName != "":
+		converted.DeskName = removeMarkup(entry.DeskName)
+		converted.Title = fmt.Sprintf("Tip %s, signed by the desk %q", entry.ID, converted.DeskName)
 	case entry.Kind == client.KindRetraction:
 		converted.Title = "Retraction of " + amended
 	case entry.Kind == client.KindCorrection && entry.Status == client.StatusRetracted:

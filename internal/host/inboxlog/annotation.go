@@ -22,3 +22,11 @@ func (entry Entry) GetPayload() []byte {
 	}
 	return entry.Message.Payload()
 }
+
+// GetDeskName returns the certified name under which the entry's message is signed, or "".
+func (entry Entry) GetDeskName() string {
+	if entry.Annotation == nil {
+		return ""
+	}
+	return entry.Annotation.DeskName
+}

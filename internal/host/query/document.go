@@ -12,6 +12,9 @@ const gramSize = 4
 
 // Document is a payload that is prepared for many queries. It is safe for concurrent use.
 type Document struct {
+	// DeskName is that of Query.MatchesTip. It must not change after the first use.
+	DeskName string
+
 	payload, folded []byte
 	// grams is a Bloom filter, with one hash function, of the n-grams of folded. Its length is a power of 2, or 0 if there is none.
 	grams []byte

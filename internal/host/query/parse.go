@@ -35,6 +35,7 @@ func checkText(text string) error {
 var (
 	errTooManyTerms = fmt.Errorf("the query has more than %d words and phrases", maxTermCount)
 	errEmptyTerm    = errors.New("a word or phrase is empty, or has only accents and invisible characters")
+	errOpenPhrase   = errors.New("a closing quotation mark is missing")
 )
 
 // ParseWords returns the query for the payloads that contain each word of text. No character is an operator.
@@ -57,7 +58,7 @@ type Syntax uint8
 
 // The syntaxes.
 const (
-	// SyntaxWithoutLanguages is SyntaxSubstrings with lang:CODE as an ordinary word, as in the watches of earlier releases.
+	// SyntaxWithoutLanguages is SyntaxSubstrings with lang:CODE and desk:NAME as ordinary words, as in the watches of earlier releases.
 	SyntaxWithoutLanguages Syntax = iota
 	// SyntaxSubstrings: a word also matches within longer ones.
 	SyntaxSubstrings
@@ -69,7 +70,7 @@ const (
 //
 //	disjunction = conjunction {"OR" conjunction}
 //	conjunction = operand {["AND"] operand}
-//	operand     = ("NOT" | "-") operand | "(" disjunction ")" | '"' phrase '"' | "lang:" code | word
+//	operand     = ("NOT" | "-") operand | "(" disjunction ")" | '"' phrase '"' | "lang:" code | "desk:" ('"' name '"' | name | "*") | word
 func Parse(text string, syntax Syntax) (Query, error) { return parseQuery(text, syntax, false) }
 
 // ParseStored is Parse for a query that was valid when it was stored. A term whose characters are ignored by now matches nothing.
@@ -178,6 +179,9 @@ func (parser *parser) parseOperand() (Query, error) {
 	if code, isLanguage := strings.CutPrefix(strings.ToLower(token), languagePrefix); isLanguage && parser.syntax != SyntaxWithoutLanguages {
 		return parseLanguage(code)
 	}
+	if len(token) >= len(deskPrefix) && strings.EqualFold(token[:len(deskPrefix)], deskPrefix) && parser.syntax != SyntaxWithoutLanguages {
+		return parser.parseDesk(token[len(deskPrefix):])
+	}
 	term, err := parseTerm(token, parser.syntax)
 	if errors.Is(err, errEmptyTerm) && parser.permitsEmptyTerms {
 		return MatchAny(), nil
@@ -192,7 +196,7 @@ func parseTerm(token string, syntax Syntax) (Query, error) {
 	folded := bytes.TrimSpace(foldText([]byte(content)))
 	switch {
 	case opened != token && content == opened && (content != "" || utf8.RuneCountInString(token) == 1):
-		return Query{}, errors.New("a closing quotation mark is missing")
+		return Query{}, errOpenPhrase
 	case len(folded) == 0:
 		return Query{}, errEmptyTerm
 	case opened == token && syntax == SyntaxWholeWords:

@@ -30,6 +30,9 @@ func (plan *Plan) addKeyRange(keys postings.KeyRange) {
 func (plan *Plan) addQuery(extractor *KeyExtractor, query Query, isNegated bool) {
 	switch {
 	case query.operator == operatorLanguage: // The index has no languages.
+	case query.operator == operatorDesk && (isNegated || query.deskName == anyDesk):
+	case query.operator == operatorDesk: // The index has each claimed name as a text.
+		plan.addQuery(extractor, Query{operator: operatorSubstring, words: [][]byte{foldText([]byte(query.deskName))}}, false)
 	case len(query.words) > 0 && isNegated: // Keys collide, so they cannot prove that a text has a term.
 	case len(query.words) > 0:
 		for _, keys := range extractor.listKeyRanges(query) {

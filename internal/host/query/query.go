@@ -16,6 +16,7 @@ type Query struct {
 	// startsWord and endsWord require a word boundary on that side of an operatorSubstring.
 	startsWord, endsWord bool
 	language             language
+	deskName             string
 }
 
 type operator uint8
@@ -27,6 +28,7 @@ const (
 	operatorSubstring
 	operatorPhrase
 	operatorLanguage
+	operatorDesk
 )
 
 func combineQueries(operator operator, operands []Query) Query {
@@ -70,18 +72,21 @@ func MatchNone(queries ...Query) Query {
 // IsEmpty reports whether the query has no condition.
 func (query *Query) IsEmpty() bool { return query.operator == operatorAnd && len(query.operands) == 0 }
 
-// MatchesPayload reports whether the query selects payload, which may be any bytes.
-func (query *Query) MatchesPayload(payload []byte) bool {
+// MatchesPayload is MatchesTip for an unsigned tip.
+func (query *Query) MatchesPayload(payload []byte) bool { return query.MatchesTip(payload, "") }
+
+// MatchesTip reports whether the query selects payload, which may be any bytes. deskName is the certified name of its sender, or "".
+func (query *Query) MatchesTip(payload []byte, deskName string) bool {
 	if query.IsEmpty() {
 		return true
 	}
 	folder := textFolderPool.Get().(*textFolder)
-	isMatch := query.MatchesDocument(&Document{payload: payload, folded: folder.foldPayload(payload)})
+	isMatch := query.MatchesDocument(&Document{DeskName: deskName, payload: payload, folded: folder.foldPayload(payload)})
 	textFolderPool.Put(folder)
 	return isMatch
 }
 
-// MatchesDocument is MatchesPayload for the payload of document.
+// MatchesDocument is MatchesTip for document.
 func (query *Query) MatchesDocument(document *Document) bool { return query.evaluate(document, false) }
 
 // evaluate takes whether an odd number of negations enclose the query, so that an unknown language never rejects a payload.
@@ -94,6 +99,8 @@ func (query *Query) evaluate(document *Document, isNegated bool) bool {
 	switch query.operator {
 	case operatorSubstring:
 		return query.containsSubstring(document.folded)
+	case operatorDesk:
+		return query.matchesDesk(document.DeskName)
 	case operatorLanguage:
 		detected := document.getLanguage()
 		return detected == query.language || detected == unknownLanguage && !isNegated

@@ -65,12 +65,13 @@ func ParseRules(stored []store.Watch) (*RuleSet, error) {
 // FindMatches returns the indexes of the rules that a message matches by its own text or ID.
 func (set *RuleSet) FindMatches(cache *matchcache.Cache, entry inboxlog.Entry) (matches matchcache.Set) {
 	_, next := inboxlog.SplitCursor(entry.Cursor)
-	// An amendment stays out of the cache, so that the keeper reads it and tests its tip.
-	isCacheable := next > 0 && (entry.Annotation == nil || entry.Annotation.Kind == "")
+	// An amendment stays out of the cache, so that the keeper reads it and tests its tip. So does a name, which a roster can end.
+	isCacheable := next > 0 && (entry.Annotation == nil || entry.Annotation.Kind == "" && entry.Annotation.DeskName == "")
 	if cached, exists := cache.GetMatches(set.version, next-1); isCacheable && exists {
 		return cached
 	}
 	document := query.NewDocument(entry.GetPayload())
+	document.DeskName = entry.GetDeskName()
 	for index := range set.Rules {
 		if rule := &set.Rules[index]; rule.Selection.MatchesDocument(document) || rule.TipID != nil && *rule.TipID == entry.Message.ID() {
 			matches.Add(index)

@@ -17,9 +17,9 @@ function isSimilar(first, second) {
   return equalCount >= MIN_SIMILARITY * usedCount;
 }
 
-// Returns a group of entry alone, or undefined if the entry always has a row of its own, as do amendments and amended tips.
+// Returns a group of entry alone, or undefined if the entry always has a row of its own, as do amendments, and amended or signed tips.
 export function createGroup(entry) {
-  if (!entry.fingerprint || entry.kind || entry.status) return undefined;
+  if (!entry.fingerprint || entry.kind || entry.status || entry.desk_name) return undefined;
   return { fingerprint: atob(entry.fingerprint), cursorByID: new Map([[entry.id, entry.cursor]]) };
 }
 

@@ -11,6 +11,7 @@ import { renderHealth } from './health.js';
 import { startKeyring } from './keyring.js';
 import { startKeyringList } from './keyringlist.js';
 import { startMutes } from './mute.js';
+import { renderNotices } from './notices.js';
 import { refreshOutbox, startOutbox } from './outbox.js';
 import { renderScopes, waitForPairing } from './pairing.js';
 import { eraseDeviceData, isServed } from './served.js';
@@ -89,6 +90,7 @@ async function runPage() {
     if (!isStarted) startInbox();
     isStarted = true;
     renderHealth(status);
+    renderNotices(status);
     renderScopes(status);
     renderBackfill(status);
     applyCatchUp(status);

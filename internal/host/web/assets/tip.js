@@ -3,7 +3,7 @@
 import { renderAmendment } from './amendment.js';
 import { openQuestion } from './conversation.js';
 import { createElement, formatCount, getElement, showText } from './dom.js';
-import { createTextNodes, decodePayload } from './text.js';
+import { createTextNodes, decodePayload, revealText } from './text.js';
 
 // A preview has at most 6 lines and 600 characters.
 const PREVIEW = /^(?:[^\n]*\n){0,5}[^\n]*/;
@@ -65,6 +65,8 @@ export function createEntryElement(entry, { isThread, filter: { seenCursor, watc
     element.focus({ preventScroll: true });
     expandButton.hidden = true;
   };
+  select('.byline').hidden = !entry.desk_name;
+  select('.byline bdi').textContent = revealText(entry.desk_name ?? '');
   showText(select('.tip-note'), note);
   select('.new-label').hidden = !seenCursor || getCursorPosition(entry.cursor) <= getCursorPosition(seenCursor);
   showText(select('.kept-label'), entry.archived ? 'From the archive' : entry.kept_cursor ? 'Kept' : '');
