@@ -176,3 +176,23 @@ func TestFullTableIsRecognized(t *testing.T) {
 		t.Error("new flows still count as lost")
 	}
 }
+
+func TestSurveyIsSmallOnlyWhileItsRepliesAreAsExpected(t *testing.T) {
+	const batchCount = 20
+	f := newFlowFixture(newMixedRoster(t, 100), 1, func(roster.Index) bool { return true })
+	replyLate := func(from roster.Index, nonce uint64) {
+		late := f.now.Add(200 * time.Millisecond)
+		f.HandleReply(late, from, &wire.ProbeReply{Nonce: nonce, Time: clock.Instant{Local: late, Network: clock.Network(late)}})
+	}
+	for name, handle := range map[string]func(roster.Index, uint64){"late": replyLate, "missing": func(roster.Index, uint64) {}} {
+		f = newFlowFixture(f.Roster, 1, f.isReachable)
+		f.runFor(time.Minute)
+		if count := f.run(batchCount*batchInterval, f.reply); count > batchCount*steadySurveySize || count < batchCount {
+			t.Errorf("%d probes in %d steady batches", count, batchCount)
+		}
+		f.run(batchInterval, handle)
+		if count := f.run(batchInterval, f.reply); count < surveySize {
+			t.Errorf("%d probes followed %s replies; expected at least %d", count, name, surveySize)
+		}
+	}
+}
