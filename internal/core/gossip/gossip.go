@@ -115,9 +115,12 @@ func New(config Config, now clock.Local) *Gossip {
 	return gossip
 }
 
-// NextTick returns when Tick is next due.
-func (gossip *Gossip) NextTick() clock.Local {
-	return min(gossip.nextSweepAt, gossip.nextServeAt, gossip.heads.retryAt, gossip.bitmaps.floodAt, gossip.nextAnnounceAt, gossip.nextUpdateAt, gossip.getGatherEnd())
+// NextTick returns when Tick and Flush are next due.
+func (gossip *Gossip) NextTick() clock.Local { return min(gossip.nextServeAt, gossip.NextFullTick()) }
+
+// NextFullTick is NextTick without the times at which only Flush is due.
+func (gossip *Gossip) NextFullTick() clock.Local {
+	return min(gossip.nextSweepAt, gossip.heads.retryAt, gossip.bitmaps.floodAt, gossip.nextAnnounceAt, gossip.nextUpdateAt, gossip.getGatherEnd())
 }
 
 // Tick runs the periodic work that is due.

@@ -28,6 +28,7 @@ import (
 	"treecast/internal/host/rsatoken"
 	"treecast/internal/host/store"
 	"treecast/internal/host/transport"
+	"treecast/internal/host/wait"
 	"treecast/internal/host/watchkeeper"
 )
 
@@ -115,10 +116,11 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	}
 	defer closeDeviceSocket()
 
+	timers := &wait.PolledTimers{}
 	daemon.store, err = store.Open(config.DataDir, inboxlog.Options{
 		Network: member.roster.NetworkID(), RetentionAge: config.RetentionAge, RetentionSize: config.RetentionBytes, Logger: daemon.logger,
 		MaxMessageRate: int(member.roster.Parameters.MaxBroadcastRate),
-		HiddenPayloads: getHiddenPayloads(config),
+		HiddenPayloads: getHiddenPayloads(config), NewTimer: timers.NewTimer,
 	})
 	if err != nil {
 		return err
@@ -159,6 +161,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	daemon.noticeFile, daemon.noticeLists = openNoticeFile(mainKeyFile+noticeFileSuffix, member.operator, core), options.NoticeLists
 	daemon.driver = newDriver(core, daemon.transport, local)
 	daemon.driver.roster, daemon.driver.observeReceipt = member.roster, daemon.conversationLog.HandleReceipt
+	daemon.driver.timers = timers
 	daemon.driver.requestRestart = sync.OnceFunc(func() {
 		daemon.logger.Warn("restarting, because network time is before the activation of the roster in force")
 		cancel()

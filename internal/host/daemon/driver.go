@@ -14,6 +14,7 @@ import (
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/host/transport"
+	"treecast/internal/host/wait"
 )
 
 const (
@@ -55,6 +56,8 @@ type driver struct {
 	clock   localClock
 	// sleep is that of runLoop.
 	sleep func(time.Duration)
+	// timers run at the end of each poll, so that a commit has all that it has read.
+	timers *wait.PolledTimers
 	// These never block, because the core has at most one of each outstanding.
 	outboxWrites chan *outbox.Snapshot
 	rosterChunks chan *gossip.RosterChunk
@@ -87,6 +90,7 @@ func newDriver(core node.Core, network network, local localClock) *driver {
 		network:      network,
 		clock:        local,
 		sleep:        time.Sleep,
+		timers:       &wait.PolledTimers{},
 		outboxWrites: make(chan *outbox.Snapshot, 1),
 		rosterChunks: make(chan *gossip.RosterChunk, 1),
 		mixedHeaders: make(chan []relay.HeaderPrefix, headerQueueCapacity),
@@ -201,7 +205,8 @@ func (driver *driver) poll() clock.Local {
 	} else if start < driver.activeUntil {
 		interval = activePollInterval
 	}
-	return min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
+	dueAt := min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
+	return min(dueAt, driver.clock.readTime().Add(min(driver.timers.RunDue(), interval)))
 }
 
 // yieldsToCells reports whether reading the links at now would probably delay cells. On a saturated host, a

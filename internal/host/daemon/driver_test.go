@@ -202,6 +202,18 @@ func TestLoopFollowsNextTick(t *testing.T) {
 	})
 }
 
+func TestLoopRunsItsTimersOnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, backend, _ := startBackend(t, nil)
+		const delay = 3*idlePollInterval + time.Millisecond
+		start, runTimes := time.Now(), make(chan time.Time, 1)
+		backend.driver.timers.NewTimer(func() { runTimes <- time.Now() }).Reset(delay)
+		if elapsed := (<-runTimes).Sub(start); elapsed != delay {
+			t.Errorf("the timer ran after %v; expected %v", elapsed, delay)
+		}
+	})
+}
+
 // cellNetwork has one cell for every Receive.
 type cellNetwork struct{ recordingNetwork }
 

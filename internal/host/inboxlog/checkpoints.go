@@ -68,14 +68,22 @@ func (log *diskLog) PutCheckpoint(checkpoint *chain.Checkpoint) {
 }
 
 func (log *diskLog) SyncCheckpoints(span chain.Range) bool {
-	state := &log.checkpoints
+	if log.checkpoints.addRequest(span) {
+		return true
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.requestCommitLocked()
+	return false
+}
+
+func (state *checkpointStore) addRequest(span chain.Range) (isSynced bool) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if state.isSyncedLocked(span) {
 		return true
 	}
 	state.requested.Add(span)
-	log.commitSignal.send()
 	return false
 }
 

@@ -18,6 +18,8 @@ const (
 	// indexSyncDelay is the time after a commit at which the index is synced, unless a later commit's notes have taken its place.
 	// With the commit interval, it is thus durable within 1 s of an append.
 	indexSyncDelay = 750 * time.Millisecond
+	// trimDelay after a commit, its preallocated space is freed. It exceeds a round, because each brings the next commit.
+	trimDelay = 2 * time.Second
 	// retryInterval is the pause after a failed write.
 	retryInterval = time.Second
 	// commitTimeout is the time after which a commit that has synced nothing counts as failing.
@@ -28,51 +30,63 @@ var errCommitTimeout = fmt.Errorf("write the inbox: the disk has not completed a
 
 // runCommits commits at once after a quiet period, and otherwise once per interval or as ScheduleSync says.
 func (log *diskLog) runCommits() {
-	var indexSyncDue <-chan time.Time
+	trimSignal := make(signal, 1)
+	trimTimer := log.options.NewTimer(trimSignal.send)
+	defer log.indexTimer.Stop()
+	defer trimTimer.Stop()
 	for {
 		select {
 		case <-log.stopped:
 			return
-		case <-indexSyncDue:
-			log.finishCommits()
+		case <-log.indexSignal:
+			log.finishCommits((*segmentWriter).syncIndex)
+			continue
+		case <-trimSignal:
+			log.finishCommits((*segmentWriter).trim)
 			continue
 		case <-log.commitSignal:
 		}
-		select {
-		case <-log.stopped:
-			return
-		case <-log.largeBatchSignal:
-		case <-log.commitTimer.C:
-		}
 		previousEnd := log.SyncedEnd()
-		log.commitTimer.Reset(log.options.CommitInterval)
 		err := log.commit()
 		if err == nil && log.SyncedEnd() == previousEnd { // It has only passed on a request to sync checkpoints.
-			log.commitTimer.Reset(0)
+			log.ScheduleSync(0)
 			continue
 		}
-		if indexSyncDue = time.After(indexSyncDelay); err != nil {
-			log.commitSignal.send()
+		trimTimer.Reset(trimDelay)
+		log.indexTimer.Reset(indexSyncDelay)
+		if log.indexSignal.discard(); err != nil {
 			select {
 			case <-log.stopped:
 				return
 			case <-time.After(retryInterval):
-				log.commitTimer.Reset(0)
+				log.commitSignal.send()
 			}
 		}
 	}
 }
 
 // ScheduleSync implements inbox.Log.
-func (log *diskLog) ScheduleSync(delay time.Duration) { log.commitTimer.Reset(delay) }
+func (log *diskLog) ScheduleSync(delay time.Duration) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.nextCommitTime = time.Now().Add(delay); log.isCommitRequested {
+		log.requestCommitLocked()
+	}
+}
+
+// requestCommitLocked wakes the commit goroutine only at nextCommitTime.
+func (log *diskLog) requestCommitLocked() {
+	log.isCommitRequested = true
+	log.commitTimer.Reset(time.Until(log.nextCommitTime))
+}
 
 // finishCommits counts as a commit, because the next one waits for it.
-func (log *diskLog) finishCommits() {
+func (log *diskLog) finishCommits(finish func(*segmentWriter)) {
 	log.restartCommitTimeout()
 	log.writerMutex.Lock()
 	defer log.writerMutex.Unlock()
 	if log.writer != nil {
-		log.writer.syncIndexAndTrim()
+		finish(log.writer)
 	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
@@ -89,10 +103,9 @@ func (log *diskLog) commit() error {
 
 	log.mutex.Lock()
 	batch := log.getUnsyncedLocked()
-	select {
-	case <-log.largeBatchSignal:
-	default:
-	}
+	log.nextCommitTime, log.isCommitRequested = time.Now().Add(log.options.CommitInterval), false
+	log.commitTimer.Stop()
+	log.commitSignal.discard()
 	log.mutex.Unlock()
 
 	requested, noted := log.checkpoints.takeRequest()
@@ -111,13 +124,16 @@ func (log *diskLog) commit() error {
 	}
 	if log.setFailure(&log.commitErr, err); log.checkpoints.finishRequest(requested) || diskio.IsDiskFull(err) {
 		log.urgentMaintenanceSignal.send()
+		if log.indexTimer.Stop() { // A checkpoint follows a round's commits, and two syncs at once wake fewer threads.
+			log.indexSignal.send()
+		}
 	}
 
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.commitStartTime = time.Time{}
 	if log.unsyncedSize > 0 {
-		log.commitSignal.send()
+		log.requestCommitLocked()
 	}
 	return err
 }
@@ -260,7 +276,8 @@ func (log *diskLog) sealSegment() {
 	if log.writer == nil {
 		return
 	}
-	log.writer.syncIndexAndTrim()
+	log.writer.syncIndex()
+	log.writer.trim()
 	diskio.CloseQuietly(log.writer.index)
 	diskio.CloseQuietly(log.writer.records)
 	log.writer = nil

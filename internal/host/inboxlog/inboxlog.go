@@ -17,6 +17,7 @@ import (
 	"treecast/internal/format/keys"
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskio"
+	"treecast/internal/host/wait"
 )
 
 // Errors that the errors of this package wrap.
@@ -45,6 +46,8 @@ type Options struct {
 	// CommitInterval is the least time between two syncs of the log at a normal
 	// load. A longer one saves syncs and delays delivery. The default is 250 ms.
 	CommitInterval time.Duration
+	// NewTimer returns the timers that start commits. The default is wait.NewRuntimeTimer.
+	NewTimer func(run func()) wait.Timer
 	// MaxMessageRate is the network's capacity in messages per second. The log keeps tailDuration of that in memory.
 	MaxMessageRate int
 	// HiddenPayloads, unless it is nil, describes the messages that a GapRetention does not count.
@@ -73,6 +76,9 @@ const (
 // ApplyDefaults fills the fields that are zero.
 func (options *Options) ApplyDefaults() {
 	options.CommitInterval = cmp.Or(options.CommitInterval, 250*time.Millisecond)
+	if options.NewTimer == nil {
+		options.NewTimer = wait.NewRuntimeTimer
+	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Files = cmp.Or[diskio.FileSystem](options.Files, diskio.OS{})
 	if options.RetentionSize > 0 {

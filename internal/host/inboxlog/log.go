@@ -13,6 +13,7 @@ import (
 	"treecast/internal/format/message"
 	"treecast/internal/host/diskio"
 	"treecast/internal/host/readcache"
+	"treecast/internal/host/wait"
 )
 
 // diskLog implements inbox.Log. Appends go to the tail in memory; the commit
@@ -35,9 +36,9 @@ type diskLog struct {
 
 	checkpoints checkpointStore
 
-	commitSignal, largeBatchSignal signal
-	// commitTimer expires when the next commit may start.
-	commitTimer *time.Timer
+	// These start a commit or a sync of the index at once. Their timers send them.
+	commitSignal, indexSignal signal
+	commitTimer, indexTimer   wait.Timer
 	// urgentMaintenanceSignal does not wait for the maintenanceInterval.
 	maintenanceSignal, urgentMaintenanceSignal signal
 	stopped                                    chan struct{}
@@ -106,6 +107,9 @@ type diskLog struct {
 	commitErr, maintenanceErr, archiverErr error
 	// commitStartTime is zero unless a commit is in progress.
 	commitStartTime time.Time
+	// nextCommitTime is when the next commit may start. isCommitRequested: something awaits it.
+	nextCommitTime    time.Time
+	isCommitRequested bool
 }
 
 // signal wakes a goroutine. Signals that are sent before it wakes merge into one.
@@ -114,6 +118,13 @@ type signal chan struct{}
 func (target signal) send() {
 	select {
 	case target <- struct{}{}:
+	default:
+	}
+}
+
+func (target signal) discard() {
+	select {
+	case <-target:
 	default:
 	}
 }
@@ -171,13 +182,13 @@ func (log *diskLog) appendEntry(entry logEntry) {
 	}
 	log.recordHistoryLocked(entry)
 	if log.unsyncedSize == 0 {
-		log.commitSignal.send()
+		log.requestCommitLocked()
 	}
 	log.tail = append(log.tail, entry)
 	log.tailSize += entry.getMemorySize()
 	log.unsyncedSize += entry.getMemorySize()
 	if log.unsyncedSize >= largeBatchSize {
-		log.largeBatchSignal.send()
+		log.commitSignal.send()
 	}
 }
 

@@ -22,13 +22,14 @@ func openLog(files diskio.FileSystem, directory string, options Options) (*diskL
 	log := &diskLog{
 		files:     &diskio.RetryingFileSystem{FileSystem: files, ProbePath: filepath.Join(directory, manifestName)},
 		directory: directory, options: options,
-		commitSignal: make(signal, 1), largeBatchSignal: make(signal, 1), commitTimer: time.NewTimer(0),
+		commitSignal: make(signal, 1), indexSignal: make(signal, 1),
 		maintenanceSignal: make(signal, 1), urgentMaintenanceSignal: make(signal, 1),
 		stopped:       make(chan struct{}),
 		recentKeys:    keyTable{},
 		lateSyncTimes: map[inbox.Position]clock.Network{},
 		keyFiles:      map[message.Hour][]*keyFile{},
 	}
+	log.commitTimer, log.indexTimer = options.NewTimer(log.commitSignal.send), options.NewTimer(log.indexSignal.send)
 	if err := log.load(); err != nil {
 		log.closeKeyFiles()
 		return nil, err

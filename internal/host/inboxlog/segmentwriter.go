@@ -45,12 +45,15 @@ func (writer *segmentWriter) preallocate(size, segmentSize int64) {
 	}
 }
 
-// syncIndexAndTrim syncs the index and frees the preallocated space, because no commit follows soon. After a
-// failure, the next commit's note has the entries, and a reader rebuilds the index.
-func (writer *segmentWriter) syncIndexAndTrim() {
+// syncIndex ignores a failure: the next commit's note has the entries, and a reader rebuilds the index.
+func (writer *segmentWriter) syncIndex() {
 	if len(writer.unsyncedIndex) > 0 && writer.index.SyncData() == nil {
 		writer.unsyncedIndex = writer.unsyncedIndex[:0]
 	}
+}
+
+// trim frees the preallocated space.
+func (writer *segmentWriter) trim() {
 	if writer.allocatedEnd > writer.segment.Size {
 		_, writer.allocatedEnd = writer.records.Truncate(writer.segment.Size), 0
 	}
