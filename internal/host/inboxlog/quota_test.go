@@ -63,7 +63,7 @@ func TestBacklogThatExceedsTheDiskIsCommittedInParts(t *testing.T) {
 		messages := appendMessages(store.Log(), 1, 4096)
 		advanceTime(time.Second)
 		messages = append(messages, appendMessages(store.Log(), 600, 4096)...)
-		advanceTime(time.Second)
+		advanceTime(time.Minute) // An entry that fits only at a later attempt restarts the retention of its segment.
 		for index := range time.Duration(3) {
 			allowRetention(store.Log(), clock.Network((2+index)*time.Hour))
 			advanceTime(time.Minute)
