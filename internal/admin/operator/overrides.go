@@ -47,12 +47,14 @@ func (cache *verdictCache) checkOverrides(network Network, overrides []Override,
 	return verdict
 }
 
-var describeBuild = sync.OnceValue(func() string { return fmt.Sprint(debug.ReadBuildInfo()) })
+// describeBuild includes the defaults, which take too long to compute at each poll of the registry.
+var describeBuild = sync.OnceValue(func() string {
+	return fmt.Sprintln(fmt.Sprint(debug.ReadBuildInfo()), roster.NewDefaultParameters(roster.MinAnonymousMemberCount), roster.NewDefaultParameters(designMemberCount))
+})
 
 // digestOverrides identifies the overrides together with the defaults and the model that judge them.
 func (network Network) digestOverrides() string {
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, network.Overrides, describeBuild(),
-		roster.NewDefaultParameters(roster.MinAnonymousMemberCount), roster.NewDefaultParameters(designMemberCount))))
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, network.Overrides, describeBuild())))
 }
 
 // selectOverrides returns the overrides that apply among memberCount members. If it leaves
