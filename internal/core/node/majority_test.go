@@ -23,6 +23,8 @@ const (
 	promisedStopDelay = 5 * time.Second
 	// maxWarningDelay counts from the first listing that the partition leaves unreplicated, which can be a round after its start.
 	maxWarningDelay = 5300 * time.Millisecond
+	// maxListingDelay bounds the time from the partition's start to that listing, so that no node escapes the check.
+	maxListingDelay = 1200 * time.Millisecond
 )
 
 // probeSplitter drops the probe replies of half of the relays from splitStart to splitEnd. All
@@ -74,7 +76,7 @@ func (s *probeSplitter) Tick(now clock.Local) {
 		s.counts.earlyWarnings++
 	case isUnproven:
 		s.counts.unprovenWarnings++
-	case s.isSplitFor(promisedStopDelay) && !hasWarning("no_majority") && isWarningDue(s.GetStatus(now)):
+	case s.isSplitFor(promisedStopDelay) && !hasWarning("no_majority") && (s.isSplitFor(maxListingDelay+maxWarningDelay) || isWarningDue(s.GetStatus(now))):
 		s.counts.missingWarnings++
 	}
 }

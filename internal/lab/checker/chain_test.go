@@ -7,6 +7,7 @@ import (
 
 	"treecast/internal/core/outbox"
 	"treecast/internal/format/chain"
+	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
 )
 
@@ -38,7 +39,20 @@ func TestEachRuleOfTheChain(t *testing.T) {
 		f.broadcasts[oneShot].isReportedListed = true
 		f.appendCheckpoint(func(header *chain.Header) { header.ReplicatedEnd, header.Floor = 1, floor }, f.newListing(oneShot, 0))
 	}
+	// The checkpoint has the time 5.4 s, so a single tip may be accepted at 7 s, and a channel's second one at 7.4 s.
+	acceptAt := func(number int, at time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			f.accept(number)
+			f.broadcasts[number].acceptedAt, f.broadcasts[number].outcomeNetworkTime = 5500*time.Millisecond, clock.Network(at)
+			f.appendCheckpoint(func(header *chain.Header) { header.ReplicatedEnd, header.Time = 3, clock.Network(5400*time.Millisecond) },
+				f.newListing(0, 0), f.newListing(1, 1), f.newListing(oneShot, 0))
+		}
+	}
 	for _, test := range []recordCase{
+		{"single tip at its moment", "", acceptAt(oneShot, 7*second)},
+		{"single tip before its moment", "I10", acceptAt(oneShot, 6850*time.Millisecond)},
+		{"channel at its moment", "", acceptAt(1, 7400*time.Millisecond)},
+		{"channel at a single tip's moment", "I10", acceptAt(1, 7*second)},
 		{"channel in order", "", func(f *fixture) { f.appendCheckpoint(nil, f.newListing(0, 0), f.newListing(1, 1), f.newListing(2, 1)) }},
 		{"time falls", "I1 checkpoints whose", func(f *fixture) {
 			f.appendCheckpoint(func(header *chain.Header) { header.Time = 2 })

@@ -172,6 +172,7 @@ func TestLimitsOnWaitsAndRefusals(t *testing.T) {
 		f.RecordSubmit(oneShot, 80*second)
 		f.RecordRefusal(oneShot, 80*second, RefusalBusy)
 	}
+	limitSeries := func(f *fixture) { refuse(f); f.broadcasts[oneShot].refusal = RefusalSeriesLimit }
 	deliverLate := func(f *fixture) {
 		f.store(oneShot, outbox.StatePending)
 		f.deliver(0, 900, 8*second, oneShot)
@@ -187,6 +188,8 @@ func TestLimitsOnWaitsAndRefusals(t *testing.T) {
 		{recordCase{"retries for 7 minutes", "broadcasts whose healthy sender", func(f *fixture) { acceptAt(f, 0, 420*second) }}, interval{}},
 		{recordCase{"busy soon after an outage", "", refuse}, interval{0, 30 * second}},
 		{recordCase{"busy long after an outage", "busy answers without", refuse}, interval{0, 10 * second}},
+		{recordCase{"series limit after a tip", "", func(f *fixture) { f.accept(0); f.deliverToAll(0); limitSeries(f) }}, interval{}},
+		{recordCase{"series limit without a tip", "busy answers without", limitSeries}, interval{}},
 		{recordCase{"no early delivery during an outage", "first broadcasts", deliverLate}, interval{0, 60 * second}},
 		{recordCase{"renewed broadcast waits", "", func(f *fixture) { deliverLate(f); f.broadcasts[oneShot].isRenewed = true }}, interval{0, 60 * second}},
 	} {

@@ -140,11 +140,14 @@ func (checker *Checker) checkWaits(report *Report, outages excesses) {
 }
 
 // checkRefusals permits a busy answer only with a full queue, within rationingTail of an outage, or while its channel's
-// previous broadcast is deferred or being stored.
+// previous broadcast is deferred or being stored. The limit of a series needs an earlier broadcast of the same sender.
 func (checker *Checker) checkRefusals(report *Report, outages excesses) {
 	var found finding
 	for number, planned := range checker.plan.Submissions {
 		record, sender := &checker.broadcasts[number], checker.getSender(number)
+		if record.outcome == outcomeRefused && record.refusal == RefusalSeriesLimit && !checker.hasEarlierBroadcast(number) {
+			found.add(1, "broadcast %d, which is the first of peer %d, for the limit of a series", number, planned.Sender)
+		}
 		recent := interval{record.submittedAt - rationingTail, record.rejectedAt + 1}
 		if record.outcome != outcomeRefused || record.refusal != RefusalBusy || sender.findRecovery(outages, recent.until) > max(recent.from, 0) {
 			continue
@@ -163,6 +166,17 @@ func (checker *Checker) checkRefusals(report *Report, outages excesses) {
 		}
 	}
 	report.addViolation("P5", "busy answers without load or a recent fault", found)
+}
+
+// hasEarlierBroadcast reports whether the sender of a refused submission may have stored another one before.
+func (checker *Checker) hasEarlierBroadcast(number int) bool {
+	for other, planned := range checker.plan.Submissions {
+		if earlier := &checker.broadcasts[other]; planned.Sender == checker.plan.Submissions[number].Sender &&
+			(earlier.isStored() || earlier.outcome == outcomeUnanswered) && earlier.submittedAt <= checker.broadcasts[number].rejectedAt {
+			return true
+		}
+	}
+	return false
 }
 
 // findLoads returns the seconds in which the submissions, or the acceptances, exceed half of max_broadcast_rate or of a relay's uplink.

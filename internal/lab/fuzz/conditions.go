@@ -11,6 +11,8 @@ import (
 // changes only the schedules that have it.
 type conditions struct {
 	hasDownloadBudgets, hasPublicChannels, hasPermanentTokens bool
+	// hasNATReaders: any desks behind NAT do not relay.
+	hasNATReaders bool
 	// hasOverload: the honest senders offer more than the uplinks can carry.
 	hasOverload bool
 	// dayCount days follow the other faults, each with an appointment.
@@ -29,6 +31,7 @@ func sampleConditions(seed uint64) conditions {
 	case value < 0.1:
 		sampled.dayCount, sampled.closesHours = 2+random.IntN(2), value < 0.034
 	}
+	sampled.hasNATReaders = random.Float64() < 0.4
 	return sampled
 }
 

@@ -169,7 +169,10 @@ func (g *generator) writeNetwork() {
 	} else {
 		g.writeKeyWithChance(0.25, "slow_share", g.sampleUniform(0.05, 0.3))
 	}
-	g.writeKeyWithChance(0.25, "nat_share", g.sampleUniform(0.05, 0.4))
+	if share := g.sampleUniform(0.05, 0.4); g.sampleChance(0.25) {
+		g.writeKey("nat_share", share)
+		g.writeKey("nat_readers", g.hasNATReaders)
+	}
 }
 
 func (g *generator) writeAdversary() {
