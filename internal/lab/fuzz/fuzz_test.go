@@ -16,6 +16,7 @@ import (
 const quickSeedCount = 40
 
 func TestFirstSeedsKeepThePromises(t *testing.T) {
+	t.Parallel()
 	var runCount, acceptedCount int
 	err := CheckSeeds(t.Context(), 1, quickSeedCount, func(seed uint64, report *checker.Report) {
 		runCount, acceptedCount = runCount+1, acceptedCount+report.Accepted
@@ -30,6 +31,7 @@ func TestFirstSeedsKeepThePromises(t *testing.T) {
 }
 
 func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
+	t.Parallel()
 	var documents strings.Builder
 	for seed := range uint64(600) {
 		document := Generate(seed)
@@ -44,7 +46,7 @@ func TestSeedsAreReproducibleAndCoverEveryFeature(t *testing.T) {
 		unlimited next_after_accept "suspend" large_network_rules burst_window_s
 		merge_layer thinning_layer quiet_skip_count "directory_replacement" directories
 		slow_download_mbit public token_threshold_percent`)
-	features = append(features, "large_network_size = 2000", "large_network_size = 50000", "uplink_mbit = 3\n", "duration_s = 3000\n")
+	features = append(features, "large_network_size = 2000", "large_network_size = 50000", "uplink_mbit = 3\n", "duration_s = 3000\n", "nat_readers = true", "nat_readers = false")
 	for _, behavior := range adversary.ListBehaviors() {
 		features = append(features, `behavior = "`+behavior+`"`)
 	}
@@ -62,6 +64,7 @@ var runsLong = flag.Bool("long", false, "also run the schedules in testdata/long
 
 // Each file in and below testdata is a schedule that once broke a promise.
 func TestRegressionsKeepThePromises(t *testing.T) {
+	t.Parallel()
 	var paths []string
 	err := filepath.WalkDir("testdata", func(path string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(path) == ".toml" {
