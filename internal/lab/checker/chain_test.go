@@ -44,7 +44,9 @@ func TestEachRuleOfTheChain(t *testing.T) {
 		return func(f *fixture) {
 			f.accept(number)
 			f.broadcasts[number].acceptedAt, f.broadcasts[number].outcomeNetworkTime = 5500*time.Millisecond, clock.Network(at)
-			f.appendCheckpoint(func(header *chain.Header) { header.ReplicatedEnd, header.Time = 3, clock.Network(5400*time.Millisecond) },
+			f.appendCheckpoint(func(header *chain.Header) {
+				header.ReplicatedEnd, header.Time = 3, clock.Network(5400*time.Millisecond)
+			},
 				f.newListing(0, 0), f.newListing(1, 1), f.newListing(oneShot, 0))
 		}
 	}
