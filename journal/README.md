@@ -109,6 +109,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Where the time goes](where-the-time-goes.md)
 - [Where the time goes with one-round trees](time-of-one-round-trees.md)
 - [Where the time goes with stripes](time-with-stripes.md)
+- [Slots of 100 ms](shorter-slots.md)
 - [One-round trees on real machines](real-machines.md)
 - [Admission on saturated hosts](saturated-hosts.md)
 - [The first release on real machines](first-release-on-real-machines.md)

@@ -31,13 +31,13 @@ type planCommand struct {
 	Gossip      float64 `group:"Conditions" default:"0.8" name:"gossip-s" help:"Seconds from a release to 99% of peers. The default is simulated."`
 	Uplink      float64 `group:"Conditions" default:"20" name:"uplink-mbps" help:"Upload rate of the slowest relay, in Mbit/s."`
 
-	CellMbps        float64 `group:"Limits" default:"2.25" help:"Cell traffic each way at the full pace while all peers relay, in Mbit/s."`
+	CellMbps        float64 `group:"Limits" default:"2.17" help:"Cell traffic each way at the full pace while all peers relay, in Mbit/s."`
 	QuietMbps       float64 `group:"Limits" default:"0.34" help:"All traffic of a quiet network each way, in Mbit/s."`
 	Ingress         float64 `group:"Limits" default:"1.6" help:"Ingress per payload byte at --rate."`
 	ChannelP90      float64 `group:"Limits" default:"5" name:"channel-p90-s" help:"p90 of seconds from submit to 99% of peers, for a channel's broadcasts."`
 	ConversationP99 float64 `group:"Limits" default:"30" name:"conversation-p99-s" help:"Their p99 against colluders that drop what the monitor cannot see, or 0 for no limit."`
 	ChannelLength   int     `group:"Limits" default:"35" help:"Length that a one-hour conversation should reach."`
-	P99             float64 `group:"Limits" default:"3.9" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
+	P99             float64 `group:"Limits" default:"3.45" name:"p99-s" help:"p99 of seconds from submit to 99% of peers, when the adversary drops everything and the pools have settled."`
 	UnfilteredP99   float64 `group:"Limits" default:"0" name:"p99-unfiltered-s" help:"The same without a directory, or 0 for no limit."`
 	Named           float64 `group:"Limits" default:"0.005" help:"Share of one-shot broadcasts named."`
 	LinkedNamed     float64 `group:"Limits" default:"0.05" help:"Share of retried broadcasts, and of channels, named."`

@@ -227,6 +227,24 @@ func TestReleasesAndPushesYieldToCells(t *testing.T) {
 	n.assertLogs(n.peers, body)
 }
 
+func TestPushesWaitForTheEndOfABatch(t *testing.T) {
+	const batchDuration = 400 * time.Millisecond
+	n := newStripedNetwork(t)
+	leaf, others := n.peers[0], n.peers[1:]
+	for _, other := range others {
+		other.Uplink = uplink.NewBudget(10)
+		other.Uplink.Reserve(n.now.Local, n.now.Local.Add(batchDuration))
+	}
+	countPushes := func() uint64 { return n.countEvents(counter.MessagePushed) - leaf.Counters[counter.MessagePushed] }
+	n.release(leaf, n.signLargest(1)[0])
+	if n.run(batchDuration - 2*stepDuration); countPushes() > 0 {
+		t.Errorf("%d pushes left during the batch", countPushes())
+	}
+	if n.run(5 * stepDuration); countPushes() == 0 {
+		t.Error("no push left after the batch")
+	}
+}
+
 func TestStripeCountChangesWithTheRoster(t *testing.T) {
 	n := newStripedNetwork(t)
 	for number, count := range []uint32{0, roster.MaxStripeCount} {

@@ -6,5 +6,3 @@ import "treecast/internal/format/wire"
 func (relay *Relay) HoldPathOrder(order *wire.PathOrder) {
 	relay.orders[order.Round%uint64(len(relay.orders))] = heldOrder{order, relay.findGeneration(order.Round)}
 }
-
-var PairCells = pairCells

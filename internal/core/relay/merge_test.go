@@ -322,7 +322,9 @@ func TestPlannedPathLeavesItsFirstHopToAProbe(t *testing.T) {
 		for firstHops = nil; f.now < clock.Local(f.Schedule.GetSlot(round, 1).End); f.now = f.NextTick(f.getInstant()) {
 			f.Tick(f.getInstant(), true)
 			for _, sent := range f.Output.Take().Packets {
-				firstHops = append(firstHops, sent.To)
+				if sent.Packet.Cell != nil {
+					firstHops = append(firstHops, sent.To)
+				}
 			}
 		}
 		if count := len(firstHops); count != 9 || len(slices.Compact(slices.Sorted(slices.Values(firstHops)))) != count {

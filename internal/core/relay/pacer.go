@@ -35,7 +35,9 @@ func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells [
 	if len(cells) == 0 {
 		return
 	}
-	pairCells(cells)
+	if first := cells[0].Packet.Cell; first.Layer > 1 {
+		relay.sortByDelay(first.Round, cells)
+	}
 	cellDuration := max(relay.Uplink.GetDuration(uplink.EstimateWireSize(cells[0].Packet)), 1)
 	groupSize := min(max(int(groupDuration/cellDuration), minGroupSize), maxGroupSize)
 	groupCount := (len(cells) + groupSize - 1) / groupSize
@@ -49,24 +51,31 @@ func (relay *Relay) scheduleCells(now clock.Instant, slot schedule.Slot, cells [
 	slices.SortStableFunc(relay.groups, func(a, b group) int { return cmp.Compare(a.sendAt, b.sendAt) })
 }
 
-// pairCells moves pairs of cells for one child to the front, where they are in one group and can share
-// a datagram. The result depends only on the order of the children, which every observer sees.
-func pairCells(cells []wire.AddressedPacket) {
-	for index, pairedCount := 0, 0; index < len(cells); index++ {
-		if offset := slices.IndexFunc(cells[pairedCount:index], func(other wire.AddressedPacket) bool { return other.To == cells[index].To }); offset >= 0 {
-			cells[pairedCount], cells[pairedCount+offset] = cells[pairedCount+offset], cells[pairedCount]
-			cells[pairedCount+1], cells[index] = cells[index], cells[pairedCount+1]
-			pairedCount += 2
-		}
-	}
-}
-
 // GetNextSendTime returns when SendDueCells is next due.
 func (relay *Relay) GetNextSendTime() clock.Local {
 	if len(relay.groups) == 0 {
 		return clock.Never
 	}
 	return relay.groups[0].sendAt
+}
+
+// GetNextBatchTimes returns when the first and the last cell of the next batch leave, or twice 0. Until
+// that batch is closed, both are the time of that. The slots of a plain tree have time for a queue.
+func (relay *Relay) GetNextBatchTimes(now clock.Instant) (from, until clock.Local) {
+	if !relay.Roster.Parameters.HasDecoys() {
+		return 0, 0
+	}
+	for _, pending := range slices.Backward(relay.groups) {
+		if pending.cells[0].Packet.Cell.Layer > 1 {
+			return now.Local, pending.sendAt
+		}
+	}
+	for _, open := range relay.batches {
+		if end := now.ToLocal(open.getCloseTime()); (from == 0 || end < from) && open.layer < open.generation.Parameters.Fanout.LayerCount() {
+			from = end
+		}
+	}
+	return from, from
 }
 
 // SendDueCells sends the groups that are due, unless this node has stalled past
@@ -87,11 +96,30 @@ func (relay *Relay) SendDueCells(now clock.Local) {
 	}
 }
 
-// GetUploadExcess returns by how much a batch in a crowded pool outlasts the sending part of its slot.
-func (relay *Relay) GetUploadExcess() time.Duration {
+// estimateUploadDuration is that of a batch in a crowded pool.
+func (relay *Relay) estimateUploadDuration() time.Duration {
 	const crowdingFactor, cellWireSize = 1.4, wire.CellBodySize * 3 / 2
-	parameters := &relay.Roster.Parameters
-	duration := relay.Uplink.GetDuration(int(max(relay.firstPoolCrowding, 1) * crowdingFactor * cellWireSize * relay.Schedule.GetMeanBatchSize(1)))
+	return relay.Uplink.GetDuration(int(max(relay.firstPoolCrowding, 1) * crowdingFactor * cellWireSize * relay.Schedule.GetMeanBatchSize(1)))
+}
+
+// computeGrace returns how long this relay takes cells after the end of a slot, which is half of the time that it can spare in the next.
+// The last cells of a slow uplink go to the nearest children, and those can spare the most.
+func (relay *Relay) computeGrace() time.Duration {
+	if relay.delayRange.far == 0 {
+		return 0
+	}
+	needed := max(relay.delayRange.far+groupDuration, relay.delayRange.near+relay.estimateUploadDuration())
+	return max(roster.ToDuration(relay.Roster.Parameters.SlotMs)-needed, 0) / 2
+}
+
+// GetUploadExcess returns what the upload of a batch adds to the delay of this relay's farthest child, beyond what slot_ms allows for that.
+func (relay *Relay) GetUploadExcess() time.Duration {
+	parameters, duration := &relay.Roster.Parameters, relay.estimateUploadDuration()
+	window := roster.ToDuration(parameters.SlotMs - parameters.GetForwardingGuardMs())
 	// Batches vary, and the duties of different rounds can overlap.
-	return max(duration-roster.ToDuration(parameters.SlotMs-parameters.GuardMs), 0) * 5 / 2
+	excess := max(duration-window, 0) * 5 / 2
+	if delays := relay.delayRange; delays.far > 0 { // The end of the window serves only children that are near enough.
+		excess += max(delays.near+min(duration, window)-delays.far-roster.ToDuration(parameters.SlotMs-parameters.GuardMs), 0)
+	}
+	return excess
 }

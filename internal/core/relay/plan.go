@@ -41,8 +41,9 @@ func (relay *Relay) schedulePlanning(round uint64) {
 	}
 }
 
-func (relay *Relay) planIfDue(now clock.Network) {
-	if relay.planAt != 0 && now >= relay.planAt {
+func (relay *Relay) planIfDue(now clock.Instant) {
+	if relay.planAt != 0 && now.Network >= relay.planAt {
+		relay.probeChildren(now)
 		relay.planAt, relay.planned = 0, relay.planEmission(relay.nextEmitRound)
 	}
 }

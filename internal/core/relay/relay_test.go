@@ -50,6 +50,7 @@ type fixture struct {
 type sentCell struct {
 	*wire.Cell
 	sentAt clock.Network
+	to     roster.Index
 }
 
 // newFixture returns a relay that has run until the start of round.
@@ -88,7 +89,7 @@ func (f *fixture) runUntil(end clock.Network) {
 		f.releases = append(f.releases, f.Tick(f.getInstant(), true)...)
 		for _, sent := range f.Output.Take().Packets {
 			if sent.Packet.Cell != nil {
-				f.sent = append(f.sent, sentCell{sent.Packet.Cell, clock.Network(f.now)})
+				f.sent = append(f.sent, sentCell{sent.Packet.Cell, clock.Network(f.now), sent.To})
 			}
 		}
 	}

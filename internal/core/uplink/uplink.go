@@ -18,6 +18,8 @@ const (
 	// maxCellDelay of it remains when cells are expected, because each further 10 ms doubles the late ones.
 	maxQueueDelay = 30 * time.Millisecond
 	maxCellDelay  = refillMargin + time.Millisecond
+	// maxReservationOverlap lets small pushes pass a batch on a fast uplink.
+	maxReservationOverlap = 2 * time.Millisecond
 	// maxBurstDuration bounds the pushes that leave together.
 	maxBurstDuration = 20 * time.Millisecond
 	// refillMargin before the queue is empty, waiting traffic refills it.
@@ -61,6 +63,8 @@ type Budget struct {
 	idleAt             clock.Local
 	// cellsDueAt is the argument of ExpectCells.
 	cellsDueAt clock.Local
+	// reservedFrom and reservedUntil are the arguments of Reserve.
+	reservedFrom, reservedUntil clock.Local
 	// From starvedAt on, waiting traffic may join the present queue.
 	// Until shedUntil, cells are dropped.
 	starvedAt, shedUntil clock.Local
@@ -94,6 +98,19 @@ func (budget *Budget) Spend(now clock.Local, class Class, size int) {
 
 // ExpectCells sets the next time at which cells may leave.
 func (budget *Budget) ExpectCells(dueAt clock.Local) { budget.cellsDueAt = dueAt }
+
+// Reserve sets the times at which the first and the last cell of the next batch leave, whose slot has no time for a queue.
+func (budget *Budget) Reserve(from, until clock.Local) {
+	budget.reservedFrom, budget.reservedUntil = from, until
+}
+
+// GetUnreservedTime returns now if size bytes that leave at now delay no reserved cell, and otherwise the end of the reservation.
+func (budget *Budget) GetUnreservedTime(now clock.Local, size int) clock.Local {
+	if now.Add(budget.GetQueueDelay(now)+budget.GetDuration(size)-maxReservationOverlap) <= max(budget.reservedFrom, now) {
+		return now
+	}
+	return max(budget.reservedUntil, now)
+}
 
 func (budget *Budget) getQueueLimit(now clock.Local) time.Duration {
 	return min(max(min(budget.cellsDueAt, now.Add(maxQueueDelay)).Sub(now), 0)+maxCellDelay, maxQueueDelay)

@@ -82,3 +82,17 @@ func TestTipsLeaveAShortQueueToExpectedCells(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatEndsBeforeABatchMayPrecedeIt(t *testing.T) {
+	budget, from, until := uplink.NewBudget(8), start.Add(10*time.Millisecond), start.Add(50*time.Millisecond)
+	budget.Reserve(from, until)
+	for _, test := range []struct {
+		now      clock.Local
+		size     int
+		expected clock.Local
+	}{{start, 10_000, start}, {start, 15_000, until}, {from, 5000, until}, {from + 1, 1000, from + 1}, {until + 1, 50_000, until + 1}} {
+		if actual := budget.GetUnreservedTime(test.now, test.size); actual != test.expected {
+			t.Errorf("%d bytes at %v may leave at %v; expected %v", test.size, test.now.Sub(start), actual.Sub(start), test.expected.Sub(start))
+		}
+	}
+}

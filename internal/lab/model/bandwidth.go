@@ -15,6 +15,8 @@ const udpOverheadBytes = 20 + 8
 const (
 	// stepMs is the granularity of the slots and rounds that the model chooses.
 	stepMs = 10
+	// minSendMs covers the cells for the farthest children, which need the whole guard.
+	minSendMs = 15
 	// batchDeviationCount is how far above its mean a batch still leaves within its slot. A larger one
 	// is late only if its path is among the slowest too.
 	batchDeviationCount = 1.5
@@ -91,7 +93,7 @@ func fitSlots(parameters roster.Parameters, batchSize, uplinkMbps float64) roste
 	}
 	// Layer 1 forwards the largest cells. The leaves of a one-layer tree forward none.
 	sendMs := roundUpToStep(computeUploadMs(min(1, fanout.LayerCount()-1)))
-	parameters.SlotMs, parameters.BranchSlotMs = parameters.GuardMs+sendMs, 0
+	parameters.SlotMs, parameters.BranchSlotMs = parameters.GetForwardingGuardMs()+sendMs, 0
 	// With a merge, batch_size counts the cells that a relay sends.
 	for layer := 1; layer < fanout.LayerCount() && parameters.MergeLayer == 0; layer++ {
 		if childCount := float64(fanout.ChildCount(layer)); childCount > 1 {

@@ -64,7 +64,7 @@ func computeMinSlots(parameters, defaults roster.Parameters, crowding, uplinkMbp
 	}
 	fitted := fitSlots(parameters, crowding*float64(parameters.BatchSize), uplinkMbps)
 	fittedDefaults := fitSlots(defaults, NewPromisedNetwork(0).getCrowding()*float64(defaults.BatchSize), relayUplinkMbps)
-	return max(getMinimum(fitted.SlotMs, fittedDefaults.SlotMs, defaults.SlotMs), parameters.GuardMs+1),
+	return max(getMinimum(fitted.SlotMs, fittedDefaults.SlotMs, defaults.SlotMs), parameters.GuardMs+minSendMs),
 		getMinimum(fitted.BranchSlotMs, fittedDefaults.BranchSlotMs, defaults.BranchSlotMs)
 }
 

@@ -144,7 +144,7 @@ func TestSearchPlanNamesTheBindingConstraint(t *testing.T) {
 	if plan := mustSearchPlan(t, request); plan.BindingConstraint != "" {
 		t.Errorf("%s binds; expected no constraint", plan.BindingConstraint)
 	}
-	request.MaxChannelP90Seconds = 3.7
+	request.MaxChannelP90Seconds = 3.3
 	if plan := mustSearchPlan(t, request); plan.BindingConstraint != "channel-p90-s" {
 		t.Errorf("the binding constraint is %q; expected channel-p90-s", plan.BindingConstraint)
 	}

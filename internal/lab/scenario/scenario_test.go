@@ -79,6 +79,7 @@ func TestOverridesAndScaling(t *testing.T) {
 	plan := mustExpand(t, document, Overrides{PeerCount: new(250)})
 	expected := roster.NewDefaultParameters(250)
 	expected.BatchSize, expected.Fanout, expected.MergeLayer, expected.ThinningLayer = 16, shape.Fanout{3, 3}, 0, 0
+	expected.SlotMs += expected.GuardMs - expected.GuardMs/2
 	if !reflect.DeepEqual(plan.Parameters, expected) || plan.PeersPerHost != 10 || plan.CipherSuite != CipherSuiteReal {
 		t.Errorf("the scaled scenario is %+v", plan.Scenario)
 	}
