@@ -45,8 +45,10 @@ type Status struct {
 	IsLeftOut     bool    `json:"is_left_out"`
 	// SlotExtensionSeconds is the time that the monitor adds to each hop of a tree because of delays.
 	SlotExtensionSeconds float64 `json:"slot_extension_s"`
-	// SchedulingDelaySeconds is how late this host runs the node's timers, at the 97th percentile.
+	// SchedulingDelaySeconds is the longest delay of the node's timers in about the last second, or 0 below 0.01.
 	SchedulingDelaySeconds float64 `json:"scheduling_delay_s"`
+	// BusyShare is the share of the time in which the node works or waits for a core, or 0 below 0.125.
+	BusyShare float64 `json:"busy_share"`
 	// TreeRate is the factor by which the operator has multiplied this desk's trees per round.
 	TreeRate int `json:"tree_rate"`
 	// HopSuccess is the estimated share of cells that survive one hop, and

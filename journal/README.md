@@ -112,6 +112,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Slots of 100 ms](shorter-slots.md)
 - [One-round trees on real machines](real-machines.md)
 - [Admission on saturated hosts](saturated-hosts.md)
+- [One signal for a lack of CPU time](busy-share.md)
 - [The first release on real machines](first-release-on-real-machines.md)
 
 ## Desks, readers and the operator

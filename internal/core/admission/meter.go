@@ -68,6 +68,7 @@ type Meter struct {
 	survey survey
 	relay  capacityMeter
 	flood  floodReporter
+	hosts  hostLimiter
 
 	updatedAt clock.Local
 	// lag is how far the node was then behind its neighbors.
@@ -83,9 +84,6 @@ type Meter struct {
 	// onsetRate has been above saturatedShare of the ceiling for fullDuration.
 	onsetRate    float64
 	fullDuration time.Duration
-
-	// ownHostShare is what this relay reports for GetHostShare.
-	ownHostShare float64
 
 	probability float64
 	// admitted has the network's probability at each update whose tips have yet to arrive, oldest first.
@@ -109,7 +107,7 @@ func (demand *demandEstimate) addSample(decay, arrivedCount, admittedSeconds flo
 func NewMeter(members *roster.Roster, treeDuration time.Duration, budget *uplink.Budget) *Meter {
 	meter := &Meter{
 		stride: 1, relay: capacityMeter{uplink: budget}, meanSize: message.MaxEncodedSize, meanWeight: 1, honestShare: 1,
-		ownHostShare: 1, probability: 1, retrySpread: 1, demand: demandEstimate{admittedSeconds: rateHorizon.Seconds()},
+		hosts: hostLimiter{HostLoad: HostLoad{TreeSuccess: 1}, share: 1, laggedShare: 1}, probability: 1, retrySpread: 1, demand: demandEstimate{admittedSeconds: rateHorizon.Seconds()},
 	}
 	meter.SetRoster(members, treeDuration)
 	return meter
@@ -143,7 +141,7 @@ func (meter *Meter) IsLoaded() bool { return meter.rate >= minLoad*meter.capacit
 
 // GetLoadReport returns what this node tells those that probe it.
 func (meter *Meter) GetLoadReport() wire.LoadReport {
-	return wire.NewLoadReport(meter.relay.byteRate, meter.probability, meter.ownHostShare, meter.lag > backlogLag || meter.relay.isFull())
+	return wire.NewLoadReport(meter.relay.byteRate, meter.probability, meter.hosts.BusyShare, meter.lag > backlogLag || meter.relay.isFull())
 }
 
 // RecordLoadReport takes the reply of a uniformly sampled relay.
@@ -184,6 +182,7 @@ func (meter *Meter) update(now clock.Local, lag time.Duration) {
 	meter.updatedAt, meter.lag, meter.newCount, meter.rate = now, lag, 0, decay*meter.rate+(1-decay)*count/seconds
 	meter.relay.update(elapsed, count*meter.meanSize, lag > limitLag && meter.IsLoaded())
 	meter.updateCapacity()
+	meter.updateHostShare(elapsed)
 
 	meter.flood.update(meter, count, elapsed, lag)
 	count *= meter.updateHonestShare()

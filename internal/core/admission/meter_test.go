@@ -43,6 +43,9 @@ type network struct {
 	floodRate float64
 	// maxDelay is the longest time that a tip has queued, in seconds.
 	maxDelay float64
+	// getBusyShare, if not nil, takes the recent rate. Only treeSuccess of the admitted tips are released.
+	getBusyShare func(rate float64) float64
+	treeSuccess  float64
 }
 
 func newMembers(t *testing.T, maxRate uint32) *roster.Roster {
@@ -55,7 +58,7 @@ func newMembers(t *testing.T, maxRate uint32) *roster.Roster {
 func newNetwork(t *testing.T, uplinkMbit float64, lagSeconds int) *network {
 	n := &network{
 		random: rand.New(rand.NewPCG(1, 2)), now: clock.Local(time.Hour), inFlight: make([]float64, lagSeconds),
-		payloadSize: message.MaxPayloadSize, carriedRate: uplinkMbit * 1e6 / 8 / copyCount,
+		payloadSize: message.MaxPayloadSize, carriedRate: uplinkMbit * 1e6 / 8 / copyCount, treeSuccess: 1,
 	}
 	members := newMembers(t, maxRate)
 	for index := range 12 {
@@ -76,7 +79,7 @@ func (n *network) getCarriedRate() float64 { return n.carriedRate / n.getTipSize
 // offer submits demand tips per second, evenly to all relays, and returns the admitted ones of each second.
 func (n *network) offer(demand float64, secondCount int) (admitted []float64) {
 	for range secondCount {
-		n.queuedCount += n.inFlight[0] + n.floodRate
+		n.queuedCount += n.treeSuccess*n.inFlight[0] + n.floodRate
 		admittedCount := 0.0
 		for range stepsPerSecond {
 			admittedCount += demand / stepsPerSecond * n.runStep()
@@ -103,8 +106,13 @@ func (n *network) runStep() (probability float64) {
 				meter.RecordLoadReport(n.meters[n.random.IntN(len(n.meters))].GetLoadReport())
 			}
 		}
+		if n.getBusyShare != nil {
+			meter.SetHostLoad(admission.HostLoad{
+				BusyShare: wire.NewShare(n.getBusyShare(meter.GetRate())), TreeSuccess: n.treeSuccess, TreeDelay: time.Duration(max(len(n.inFlight)-4, 0)) * time.Second,
+			})
+		}
 		meter.RecordArrivals(n.now, count, n.payloadSize, time.Duration(delay*float64(time.Second)))
-		probability += meter.GetProbability() / float64(len(n.meters))
+		probability += meter.GetProbability() * meter.GetHostShare() / float64(len(n.meters))
 	}
 	return probability
 }

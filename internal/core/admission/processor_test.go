@@ -1,40 +1,64 @@
 package admission_test
 
-import "testing"
+import (
+	"fmt"
+	"slices"
+	"testing"
 
-func TestSaturatedHostsRefuseSubmissionsOnlyWhileTipsAccumulate(t *testing.T) {
-	const demand = 200
-	for name, test := range map[string]struct {
-		saturatedCount, pooledCount int
-		burstSuccess                float64
-		isRefusing                  bool
-	}{
-		"a quarter of the hosts":  {3, 5000, 0, false},
-		"hosts that keep up":      {12, 400, 0.95, false},
-		"failing trees":           {12, 400, 0.5, true},
-		"directories that stall":  {12, 2000, 1, true},
-		"trees that deliver none": {12, 0, 0, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 20, 3)
-			n.offer(demand, 20)
-			for _, meter := range n.meters[:test.saturatedCount] {
-				meter.SetHostSaturated(test.burstSuccess, test.pooledCount)
+	"treecast/internal/core/hostload"
+	"treecast/internal/format/wire"
+)
+
+// hostCurves give the busy share at a multiple of the rate that the hosts carry at hostload.MaxBusyShare.
+var hostCurves = map[string]func(load float64) float64{
+	"own hosts": func(load float64) float64 { return hostload.MaxBusyShare * load },
+	// Real processes at 30 per core had about these values.
+	"shared hosts": func(load float64) float64 { return 1 - 1/(1.15+1.35*load*load) },
+}
+
+// newHostNetwork returns a network whose hosts carry carriedRate.
+func newHostNetwork(t *testing.T, lagSeconds int, getBusyShare func(float64) float64, carriedRate float64) *network {
+	n := newNetwork(t, 1000, lagSeconds)
+	n.getBusyShare = func(rate float64) float64 { return getBusyShare(rate / carriedRate) }
+	return n
+}
+
+func TestBusyHostsAdmitWhatTheyCarryWithoutOscillation(t *testing.T) {
+	const carriedRate = 100
+	for name, curve := range hostCurves {
+		for _, lagSeconds := range []int{2, 4, 8} {
+			for _, demand := range []float64{150, 400} {
+				t.Run(fmt.Sprint(name, lagSeconds, demand), func(t *testing.T) {
+					n := newHostNetwork(t, lagSeconds, curve, carriedRate)
+					if onset := n.offer(demand, 60); slices.Min(onset[:lagSeconds+8]) > 0.9*demand {
+						t.Errorf("the admitted tips by second are %.0f; expected refusals within 8 s of the first release", onset)
+					}
+					assertWithin(t, n.offer(demand, 120), 0.6*carriedRate, 1.25*carriedRate)
+					assertWithin(t, n.offer(carriedRate/2, 60)[22+2*lagSeconds:], 0.499*carriedRate, carriedRate)
+					if n.meters[0].IsSaturated(false) || n.meters[0].GetProbability() < 1 {
+						t.Error("busy hosts have lowered the capacity, or count as a flood")
+					}
+				})
 			}
-			// The backlog drains at the earlier rate, which must neither lower the capacity nor count as a flood.
-			assertWithin(t, n.offer(demand, 40), demand-0.1, demand+0.1)
-			for _, meter := range n.meters {
-				share := meter.GetHostShare()
-				if test.isRefusing && (share < 0.05 || share > 0.25) || !test.isRefusing && share != 1 || meter.IsSaturated(false) {
-					t.Fatalf("the hosts' share is %.2f, and a flood is reported: %t", share, meter.IsSaturated(false))
-				}
-			}
-			for _, meter := range n.meters {
-				meter.ClearHostSaturated()
-			}
-			if n.offer(demand, 8); n.meters[0].GetHostShare() != 1 {
-				t.Errorf("the hosts' share is %.2f after the saturation; expected 1", n.meters[0].GetHostShare())
-			}
-		})
+		}
+	}
+}
+
+func TestSaturatedHostsRefuseOnlyARateThatCanBeTheCause(t *testing.T) {
+	n := newHostNetwork(t, 3, func(float64) float64 { return 1 }, 1)
+	assertWithin(t, n.offer(15, 60), 14.99, 15.01)
+	// Trees that fail hide the rate.
+	n.treeSuccess = 0.05
+	assertWithin(t, n.offer(200, 60)[20:], 0, 1.25*maxRate/16)
+}
+
+func TestLyingRelaysNeitherCauseNorPreventRefusals(t *testing.T) {
+	const carriedRate = 100
+	for _, lie := range []wire.LoadReport{{}, {BusyShare: 255}} {
+		n := newHostNetwork(t, 3, hostCurves["shared hosts"], carriedRate)
+		n.lie = &lie
+		assertWithin(t, n.offer(0.6*carriedRate, 300), 0.599*carriedRate, carriedRate)
+		n.offer(3*carriedRate, 60)
+		assertWithin(t, n.offer(3*carriedRate, 120), 0.6*carriedRate, 1.25*carriedRate)
 	}
 }

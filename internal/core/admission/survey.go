@@ -22,7 +22,7 @@ const (
 // survey has the latest reports of uniformly sampled relays, newest last. The zero value limits nothing.
 type survey struct {
 	byteRates     [capacitySampleCount]wire.Attenuation
-	hostShares    [capacitySampleCount]wire.Attenuation
+	busyShares    [capacitySampleCount]wire.Share
 	probabilities [probabilitySampleCount]wire.Attenuation
 	backlogBits   uint64
 	// medians is valid unless isChanged.
@@ -32,7 +32,7 @@ type survey struct {
 
 func (s *survey) addReport(report wire.LoadReport) {
 	s.byteRates[copy(s.byteRates[:], s.byteRates[1:])] = report.ByteRate
-	s.hostShares[copy(s.hostShares[:], s.hostShares[1:])] = report.HostShare
+	s.busyShares[copy(s.busyShares[:], s.busyShares[1:])] = report.BusyShare
 	s.probabilities[copy(s.probabilities[:], s.probabilities[1:])] = report.Probability
 	if s.backlogBits <<= 1; report.HasBacklog {
 		s.backlogBits |= 1
@@ -42,7 +42,7 @@ func (s *survey) addReport(report wire.LoadReport) {
 
 func (s *survey) getMedians() wire.LoadReport {
 	if s.isChanged {
-		s.medians = wire.LoadReport{ByteRate: findMedian(s.byteRates[:]), Probability: findMedian(s.probabilities[:]), HostShare: findMedian(s.hostShares[:])}
+		s.medians = wire.LoadReport{ByteRate: findMedian(s.byteRates[:]), Probability: findMedian(s.probabilities[:]), BusyShare: findMedian(s.busyShares[:])}
 		s.isChanged = false
 	}
 	return s.medians
@@ -56,10 +56,15 @@ func (s *survey) getByteRate() float64 { return s.getMedians().GetByteRate() }
 
 func (s *survey) getProbability() float64 { return s.getMedians().Probability.GetFactor() }
 
-func (s *survey) getHostShare() float64 { return s.getMedians().HostShare.GetFactor() }
+// getBusyShare returns the median of three values, so liars must set two of them: own, and the medians of all reports and of
+// the latest ones. The latest decide at a node with a typical host, which therefore follows a change within seconds.
+func (s *survey) getBusyShare(own wire.Share) float64 {
+	latest := findMedian(s.busyShares[capacitySampleCount-probabilitySampleCount:])
+	return findMedian([]wire.Share{own, latest, s.getMedians().BusyShare}).GetFraction()
+}
 
-func findMedian(samples []wire.Attenuation) wire.Attenuation {
-	var buffer [capacitySampleCount]wire.Attenuation
+func findMedian[Sample ~uint8](samples []Sample) Sample {
+	var buffer [capacitySampleCount]Sample
 	sorted := buffer[:copy(buffer[:], samples)]
 	slices.Sort(sorted)
 	return sorted[len(sorted)/2]

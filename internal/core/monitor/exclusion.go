@@ -42,8 +42,8 @@ func (monitor *Monitor) updateExclusions(now clock.Local, round uint64) {
 			monitor.waiveUnreachableClass(relay, round)
 			record.readmitIfDue(now)
 		}
-		// A relay can lie about its port, so that neither ends a review nor hides a loss.
-		if record.isPortClosed {
+		// A relay can lie about its port and its load, so that neither ends a review nor hides a loss.
+		if record.isPortClosed || record.isOverloaded {
 			record.excludeWithoutTerm(0)
 		}
 		if (!record.isExcluded || !record.hasTerm) && record.hasLossAfter(now.Add(-reviewDuration)) {

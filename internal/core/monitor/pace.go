@@ -1,32 +1,47 @@
 package monitor
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"treecast/internal/core/availability"
-	"treecast/internal/core/probe"
+	"treecast/internal/core/hostload"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 )
 
-// Delays lengthen the slots, and overloaded hosts also lengthen the stride (journal/elastic-slots.md).
+// Delays lengthen the slots (journal/elastic-slots.md), and busy hosts lengthen the stride (journal/busy-share.md).
 const (
 	// A slot that is too short costs far more than one that is too long, so the extension is extensionFactor times the excess over guard_ms.
 	extensionFactor = 1.25
-	// Congestion has begun if the delays are congestionFactor times what the slots allowed a few seconds ago. Colluders
-	// can change the delays only by a factor of about 1.5. The relays report them within congestionDuration.
+	// A few slow hosts lose most of the late cells, so the slots also cover the scheduling delay at tailQuantile. That leaves about 0.7%
+	// of the cells late, and under 1% of the tips need a retry. Colluders own that tail, so it counts only up to maxTailFactor times the
+	// shared delay. Beyond maxTailExcess, the longer slots would cost about as much as the retry.
+	tailQuantile  = 0.97
+	maxTailFactor = 4
+	maxTailExcess = 100 * time.Millisecond
+	// A bitmap removes at most one part in extensionFallDivisor of the extension, so that no round's release overtakes the one before it.
+	extensionFallDivisor = 8
+	// Congestion has begun if the shared delays are congestionFactor times what the slots allowed a few seconds ago. Colluders
+	// can change those only by a factor of about 1.5. The relays report them within congestionDuration.
 	congestionFactor   = 2
 	congestionDuration = 8 * time.Second
 	// The network is quiet once it has stayed below availability.BusyRate for quietDelay.
 	quietDelay = time.Minute
-	// The stride rises by 1 while the hosts are saturated, at most once in strideRiseInterval, in which the last step
-	// takes effect. It falls by 1 after each strideFallInterval without a saturation.
-	strideRiseInterval = 8 * time.Second
-	strideFallInterval = 10 * time.Second
+	// The stride rises at most once in strideRiseInterval, in which the last step takes effect, unless the hosts are beyond hostload.MaxBusyShare.
+	strideRiseInterval = 7 * time.Second
+	// On idle hosts it falls by 1 after minStrideFallInterval. On busier ones that takes longer, because it may have to rise again.
+	minStrideFallInterval = 5 * time.Second
+	// A relay on a saturated host is overloaded if it has under overloadIdleRatio of the idle time that the shared busy share leaves.
+	overloadIdleRatio = 0.7
 )
+
+// strideBusyShares has the shared busy share from which the stride exceeds 1 and 2.
+var strideBusyShares = [availability.MaxOverloadStride - 1]float64{0.35, 0.5}
 
 // pace is the state from which the stride follows.
 type pace struct {
@@ -34,37 +49,51 @@ type pace struct {
 	busyAt clock.Local
 	// excessCount is the level of a leaky bucket of broadcasts that drains at availability.BusyRate.
 	excessCount float64
-	// overloadStride was last raised at raisedAt, and last needed or lowered at heldAt.
-	overloadStride   int
-	raisedAt, heldAt clock.Local
+	// overloadStride was last raised at raisedAt. It falls once fallCredit, which was updated at updatedAt, reaches minStrideFallInterval.
+	overloadStride      int
+	raisedAt, updatedAt clock.Local
+	fallCredit          time.Duration
 }
 
-// findSharedDelay returns the longest delay that more relays report than the fault bound allows to be faulty.
-// So it never exceeds those of all honest relays. A relay that has not reported counts with fallback.
-func (monitor *Monitor) findSharedDelay(now clock.Local, getDelay func(wire.Delays) time.Duration, fallback time.Duration) time.Duration {
-	members := monitor.Roster
-	delays := []time.Duration{0}
+// listReports returns the sorted values of a sample of the online relays that isCounted accepts. It is never empty.
+func listReports[Value cmp.Ordered](monitor *Monitor, isCounted func(roster.Index) bool, getValue func(*liveness) Value) []Value {
+	values := make([]Value, 1, 1+min(monitor.Roster.RelayCount(), maxSampleSize))
 	for relay := range monitor.sampleRelays {
-		switch {
-		case monitor.isOffline(now, relay):
-		case monitor.liveness[relay].delays.Transit == 0:
-			delays = append(delays, fallback)
-		default:
-			delays = append(delays, getDelay(monitor.liveness[relay].delays))
+		if isCounted(relay) {
+			values = append(values, getValue(&monitor.liveness[relay]))
 		}
 	}
-	slices.Sort(delays)
-	return delays[int((1-schedule.ComputeAbsenceLimit(members))*float64(len(delays)-1))]
+	slices.Sort(values)
+	return values
 }
 
-// computeSlotExtension keeps the present extension until the relays have reported.
-func (monitor *Monitor) computeSlotExtension(now clock.Instant) time.Duration {
+func getQuantile[Value any](sorted []Value, quantile float64) Value {
+	return sorted[int(quantile*float64(len(sorted)-1))]
+}
+
+// findShared returns the highest value that more online relays report than the fault bound allows to be faulty.
+// So it never exceeds those of all honest relays.
+func findShared[Value cmp.Ordered](monitor *Monitor, now clock.Local, getValue func(*liveness) Value) Value {
+	values := listReports(monitor, func(relay roster.Index) bool { return !monitor.isOffline(now, relay) }, getValue)
+	return getQuantile(values, 1-schedule.ComputeAbsenceLimit(monitor.Roster))
+}
+
+// computeSlotExtension keeps the present extension until the relays have reported. shared omits the tail, which colluders can set.
+func (monitor *Monitor) computeSlotExtension(now clock.Instant) (extension, shared time.Duration) {
 	guard, present := roster.ToDuration(monitor.Roster.Parameters.GuardMs), monitor.Availability.GetNewest(now.Network).SlotExtension()
-	sumDelays := func(delays wire.Delays) time.Duration {
-		return delays.Transit.Duration() + delays.Scheduling.Duration()
-	}
-	excess := monitor.findSharedDelay(now.Local, sumDelays, guard+time.Duration(float64(present)/extensionFactor)) - guard
-	return min(max(time.Duration(extensionFactor*float64(excess)), 0), schedule.MaxSlotExtension)
+	delay := findShared(monitor, now.Local, func(record *liveness) time.Duration {
+		if record.delays.Transit == 0 {
+			return guard + time.Duration(float64(present)/extensionFactor)
+		}
+		return record.delays.Transit.Duration() + record.delays.Scheduling.Duration()
+	})
+	getScheduling := func(record *liveness) time.Duration { return record.delays.Scheduling.Duration() }
+	scheduling := findShared(monitor, now.Local, getScheduling)
+	tail := getQuantile(listReports(monitor, func(relay roster.Index) bool { return monitor.isInPools(now.Local, relay) }, getScheduling), tailQuantile)
+	tailExcess := min(max(tail-scheduling, 0), (maxTailFactor-1)*scheduling, maxTailExcess)
+	shared = min(time.Duration(extensionFactor*float64(delay-guard)), schedule.MaxSlotExtension)
+	least := present - max(present/extensionFallDivisor, wire.DelayUnit)
+	return min(max(shared+tailExcess, least, 0), schedule.MaxSlotExtension), max(shared, 0)
 }
 
 func (monitor *Monitor) hasCongestionBegun(now clock.Network, extension time.Duration) bool {
@@ -72,19 +101,49 @@ func (monitor *Monitor) hasCongestionBegun(now clock.Network, extension time.Dur
 	return guard+extension >= congestionFactor*(guard+monitor.Availability.GetSlotExtension(now.Add(-availability.MinHistoryDuration)))
 }
 
-// updateStride returns the stride of the next bitmap. An alert suspends the quiet stride, at which probes would take that much longer.
-func (monitor *Monitor) updateStride(now clock.Local) int {
-	state, parameters := &monitor.pace, monitor.Roster.Parameters
-	queueing := monitor.findSharedDelay(now, func(delays wire.Delays) time.Duration { return delays.Queueing.Duration() }, 0)
-	if queueing >= probe.SaturatedQueueingDelay {
-		if state.heldAt = now; now.Sub(state.raisedAt) >= strideRiseInterval {
-			state.overloadStride, state.raisedAt = min(state.overloadStride+1, availability.MaxOverloadStride), now
+func (monitor *Monitor) findSharedBusyShare(now clock.Local) float64 {
+	return findShared(monitor, now, func(record *liveness) wire.Share { return record.delays.BusyShare }).GetFraction()
+}
+
+// markOverloadedRelays selects the relays that would fall behind at the pace of the others. A liar only leaves itself out.
+func (monitor *Monitor) markOverloadedRelays(sharedBusyShare float64) {
+	threshold := wire.NewShare(max(1-overloadIdleRatio*(1-sharedBusyShare), hostload.SaturatedBusyShare))
+	for index := range monitor.liveness {
+		monitor.standings[index].isOverloaded = monitor.liveness[index].peakBusyShare > threshold
+	}
+}
+
+// compareExclusions orders the relays for a bitmap that has no room for all. Earlier exclusions keep their entries, or the late relays
+// of an overload would displace droppers. Those that only report an overload come last, the busiest first.
+func (monitor *Monitor) compareExclusions(a, b roster.Index) int {
+	getRank := func(relay roster.Index) int64 {
+		if record := &monitor.standings[relay]; record.hasTerm {
+			return int64(record.excludedAt) - math.MaxInt64
+		} else if record.isPortClosed || record.owedPassCount > 0 {
+			return math.MinInt64
 		}
-	} else if now.Sub(state.heldAt) >= strideFallInterval {
-		state.overloadStride, state.heldAt = max(state.overloadStride-1, 1), now
+		return -int64(monitor.liveness[relay].peakBusyShare)
+	}
+	return cmp.Or(monitor.standings[b].owedPassCount-monitor.standings[a].owedPassCount, cmp.Compare(getRank(a), getRank(b)))
+}
+
+// updateStride returns the stride of the next bitmap. An alert suspends the quiet stride, at which probes would take that much longer.
+func (monitor *Monitor) updateStride(now clock.Local, busyShare float64) int {
+	state := &monitor.pace
+	elapsed := min(now.Sub(state.updatedAt), maxTickInterval)
+	switch state.updatedAt = now; {
+	case state.overloadStride < availability.MaxOverloadStride && busyShare >= strideBusyShares[state.overloadStride-1]:
+		if now.Sub(state.raisedAt) >= strideRiseInterval || busyShare > hostload.MaxBusyShare {
+			state.overloadStride, state.raisedAt, state.fallCredit = state.overloadStride+1, now, 0
+		}
+	case state.overloadStride > 1:
+		margin := 1 - busyShare/strideBusyShares[state.overloadStride-2]
+		if state.fallCredit = max(state.fallCredit+time.Duration(margin*math.Abs(margin)*float64(elapsed)), 0); state.fallCredit >= minStrideFallInterval {
+			state.overloadStride, state.fallCredit = state.overloadStride-1, 0
+		}
 	}
 	if monitor.isQuiet(now) && !monitor.isAlert() {
-		return parameters.GetQuietStride()
+		return monitor.Roster.Parameters.GetQuietStride()
 	}
 	return state.overloadStride
 }

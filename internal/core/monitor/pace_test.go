@@ -16,7 +16,7 @@ func (f *fixture) reportDelays(slowCount roster.Index, extension time.Duration) 
 	for member := range roster.Index(memberCount) {
 		delays := wire.Delays{Transit: 1}
 		if member < slowCount {
-			delays = wire.Delays{Transit: wire.NewDelay(roster.ToDuration(f.Roster.Parameters.GuardMs)), Scheduling: wire.NewDelay(extension), Queueing: wire.NewDelay(extension)}
+			delays = wire.Delays{Transit: wire.NewDelay(roster.ToDuration(f.Roster.Parameters.GuardMs)), Scheduling: wire.NewDelay(extension)}
 		}
 		f.monitor.HandleHeartbeat(f.getTime(), member, &wire.Heartbeat{Delays: delays})
 	}
@@ -31,12 +31,90 @@ func TestSlotsAreExtendedOnlyForMoreRelaysThanTheFaultBound(t *testing.T) {
 		{34, time.Second, 0},
 		{37, 120 * time.Millisecond, 150 * time.Millisecond},
 		{memberCount, time.Second, schedule.MaxSlotExtension},
-		{0, 0, 0},
 	} {
 		f.reportDelays(step.slowCount, step.reported)
 		if f.run(3); f.getBitmap().SlotExtension() != step.expected {
 			t.Errorf("%d relays need %v: the extension is %v; expected %v", step.slowCount, step.reported, f.getBitmap().SlotExtension(), step.expected)
 		}
+	}
+	f.reportDelays(0, 0)
+	// Each of the 11 extended slots of the default tree shortens it, and a round lasts about 1 s.
+	for range 30 {
+		previous := f.getBitmap().SlotExtension()
+		if f.run(1); previous-f.getBitmap().SlotExtension() > time.Second/11 {
+			t.Errorf("the extension fell from %v to %v in one bitmap", previous, f.getBitmap().SlotExtension())
+		}
+	}
+	if f.getBitmap().SlotExtension() != 0 {
+		t.Errorf("the extension is %v 30 s after the delays; expected 0", f.getBitmap().SlotExtension())
+	}
+}
+
+// reportByMember sends the next heartbeat of each member.
+func (f *fixture) reportByMember(getDelays func(member roster.Index) wire.Delays) {
+	for member := range roster.Index(memberCount) {
+		f.monitor.HandleHeartbeat(f.getTime(), member, &wire.Heartbeat{Delays: getDelays(member)})
+	}
+}
+
+func TestSlotsFollowTheSlowestHostsWithinABound(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		slowCount             roster.Index
+		usual, slow, expected time.Duration
+	}{
+		"too few slow hosts":  {2, 20 * ms, 70 * ms, 0},
+		"slow hosts":          {10, 20 * ms, 70 * ms, 50 * ms},
+		"liars on idle hosts": {33, 0, time.Second, 0},
+		"liars on busy hosts": {33, 20 * ms, time.Second, 60 * ms},
+		"liars on full hosts": {33, 80 * ms, time.Second, 100 * ms},
+	} {
+		f := newFixture(t)
+		f.reportByMember(func(member roster.Index) wire.Delays {
+			delays := wire.Delays{Transit: wire.NewDelay(roster.ToDuration(f.Roster.Parameters.GuardMs) - test.usual), Scheduling: wire.NewDelay(test.usual)}
+			if member >= memberCount-test.slowCount {
+				delays.Scheduling = wire.NewDelay(test.slow)
+			}
+			return delays
+		})
+		if f.run(3); f.getBitmap().SlotExtension() != test.expected {
+			t.Errorf("%s: the extension is %v; expected %v", name, f.getBitmap().SlotExtension(), test.expected)
+		}
+	}
+}
+
+// runBusy reports busyShare for the members from 1 to busyCount, and usualShare for the others. It returns the stride of each second.
+func (f *fixture) runBusy(secondCount int, busyCount roster.Index, busyShare, usualShare float64) (strides []int) {
+	for range secondCount {
+		f.reportByMember(func(member roster.Index) wire.Delays {
+			if member >= 1 && member <= busyCount {
+				return wire.Delays{Transit: 1, BusyShare: wire.NewShare(busyShare)}
+			}
+			return wire.Delays{Transit: 1, BusyShare: wire.NewShare(usualShare)}
+		})
+		f.run(1)
+		strides = append(strides, f.getBitmap().Stride())
+	}
+	return strides
+}
+
+func TestOverloadedRelaysAreLeftOutInTheRoomThatDroppersLeave(t *testing.T) {
+	f := newFixture(t)
+	if f.runBusy(3, memberCount, 0.9, 0.9); f.countLeftOut(0, 99) != 0 {
+		t.Errorf("%d relays are left out while all are equally busy; expected 0", f.countLeftOut(0, 99))
+	}
+	f.isLost = dropAtColluders
+	f.runBusy(60, 0, 0, 0.2)
+	f.runBusy(1, 25, 0.6, 0.2)
+	if f.runBusy(2, 10, 0.9, 0.2); f.countLeftOut(1, 10) != 10 || f.countLeftOut(11, 25) != 5 || f.countLeftOut(80, 99) != 20 {
+		t.Errorf("%d of the busiest relays, %d other busy ones and %d droppers are left out; expected 10, 5 and 20",
+			f.countLeftOut(1, 10), f.countLeftOut(11, 25), f.countLeftOut(80, 99))
+	}
+	if f.runBusy(20, 0, 0, 0.2); f.countLeftOut(1, 10) != 10 {
+		t.Errorf("%d of the busiest relays are left out 20 s after their relief; expected 10", f.countLeftOut(1, 10))
+	}
+	if f.runBusy(10, 0, 0, 0.2); f.countLeftOut(0, 79) != 0 {
+		t.Errorf("%d honest relays are left out 30 s after their relief; expected 0", f.countLeftOut(0, 79))
 	}
 }
 
@@ -52,26 +130,38 @@ func TestRestartedMonitorKeepsTheExtensionUntilRelaysReport(t *testing.T) {
 	}
 }
 
+func TestLateRelaysDisplaceNoDropper(t *testing.T) {
+	f := newFixture(t)
+	f.isLost = dropAtColluders
+	f.run(60)
+	f.isLost = func(from, _ roster.Index) bool { return isColluder(from) || from <= 25 && f.random.IntN(4) != 0 }
+	if f.run(120); f.countLeftOut(0, 25) < 12 || f.countLeftOut(80, 99) != 20 {
+		t.Errorf("%d late relays and %d droppers are left out; expected at least 12, and 20", f.countLeftOut(0, 25), f.countLeftOut(80, 99))
+	}
+}
+
 func useStrides(parameters *roster.Parameters) { parameters.QuietSkipCount = 9 }
 
-func TestStrideRisesWithTheOverloadAndFallsInSteps(t *testing.T) {
+func TestStrideFollowsTheSharedBusyShare(t *testing.T) {
 	f := newFixtureWithRelays(t, memberCount, useStrides)
 	f.Availability.SetBroadcastRate(200)
-	f.reportDelays(34, time.Second)
-	if f.run(2); f.getBitmap().Stride() != 1 {
-		t.Errorf("the stride is %d while 34 relays are overloaded; expected 1", f.getBitmap().Stride())
-	}
-	f.reportDelays(memberCount, time.Second)
-	var strides []int
-	for second := range 45 {
-		if second == 20 {
-			f.reportDelays(0, 0)
+	for _, step := range []struct {
+		secondCount int
+		busyCount   roster.Index
+		busyShare   float64
+		expected    []int
+	}{
+		{20, 34, 1, []int{1}},
+		{60, memberCount, 0.4, []int{2}},
+		{30, memberCount, 0.25, []int{2}},
+		{60, memberCount, 0.25, []int{2, 1}},
+		{2, memberCount, 0.8, []int{2, availability.MaxOverloadStride}},
+		{25, memberCount, 0.14, []int{availability.MaxOverloadStride, 2, 1}},
+		{6, memberCount, 0.55, []int{2}},
+	} {
+		if strides := f.runBusy(step.secondCount, step.busyCount, step.busyShare, 0); !slices.Equal(slices.Compact(slices.Clone(strides)), step.expected) {
+			t.Errorf("%d relays have the busy share %v: the strides by second are %v; expected %v", step.busyCount, step.busyShare, strides, step.expected)
 		}
-		f.run(1)
-		strides = append(strides, f.getBitmap().Stride())
-	}
-	if expected := []int{2, availability.MaxOverloadStride, 2, 1}; !slices.Equal(slices.Compact(slices.Clone(strides)), expected) || strides[6] != 2 || strides[27] != expected[1] {
-		t.Errorf("the strides by second are %v; expected %v, each for at least 7 s", strides, expected)
 	}
 }
 

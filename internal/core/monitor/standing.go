@@ -22,7 +22,8 @@ const (
 
 // standing is what the monitor knows of one member.
 type standing struct {
-	isPortClosed bool
+	// Either leaves the relay out without a term.
+	isPortClosed, isOverloaded bool
 	// orderedRound is the round of its latest order.
 	orderedRound uint64
 	// debt counts the lost probes to which it was a party.
@@ -96,7 +97,7 @@ func (record *standing) hasServedTerm(now clock.Local) bool {
 
 // readmitIfDue settles the disputes for which the relay was excluded. Its debt remains.
 func (record *standing) readmitIfDue(now clock.Local) {
-	if record.isPortClosed || record.owedPassCount > 0 || record.cause.class != anyClass || !record.hasServedTerm(now) {
+	if record.isPortClosed || record.isOverloaded || record.owedPassCount > 0 || record.cause.class != anyClass || !record.hasServedTerm(now) {
 		return
 	}
 	if record.isExcluded, record.isListed = false, false; !record.hasTerm {

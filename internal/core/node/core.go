@@ -34,6 +34,8 @@ type Core interface {
 	NextTick() clock.Local
 	// NextCellTick returns when Tick is next due to build, mix or send cells, which are lost if they are late.
 	NextCellTick() clock.Local
+	// RecordBusyPeriod takes the time from a planned wake-up of the driver's loop until it could sleep again. It causes no actions.
+	RecordBusyPeriod(duration time.Duration)
 
 	// HandleWallClockStep reports that the host's wall clock has moved by step against now.
 	// Either may be wrong, so the node confirms network time again.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"treecast/internal/core/hostload"
 	"treecast/internal/format/roster"
 )
 
@@ -31,7 +32,7 @@ func (node *Node) listLinkWarnings(status *Status) (warnings []Warning) {
 	delay := fmt.Sprintf("this relay's round trip to the others is %v, and the slots allow %v, so its cells are late and senders avoid it; ",
 		link.RoundTrip.Round(time.Millisecond), limit)
 	switch {
-	case node.prober.IsHostSaturated():
+	case status.Delays.BusyShare.GetFraction() >= hostload.SaturatedBusyShare:
 		warnings = append(warnings, Warning{"relay_host_busy", "this host has no idle processor time, so this relay's cells are late and senders avoid it; stop its other programs"})
 	case link.RoundTrip-node.prober.PollDelay <= limit:
 	case link.BaseRoundTrip-node.prober.PollDelay <= limit:

@@ -51,7 +51,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		HasMajority:    node.prober.HasMajority(), IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability() * node.meter.GetHostShare(),
-		PendingCount: node.sender.CountPending(), Delays: node.prober.GetDelays(), Counters: node.counters,
+		PendingCount: node.sender.CountPending(), Delays: node.getDelays(), Counters: node.counters,
 	}
 	status.IsActivationUnconfirmed = node.isActivationUnconfirmed
 	status.Notices = node.gossip.GetNoticeList()

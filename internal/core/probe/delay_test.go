@@ -28,7 +28,7 @@ func measureTransit(t *testing.T, jitter, colluderError time.Duration) time.Dura
 	var sum time.Duration
 	for range batchCount {
 		f.run(batchInterval, reply)
-		sum += f.GetDelays().Transit.Duration()
+		sum += f.GetTransitDelay().Duration()
 	}
 	return sum / batchCount
 }
@@ -40,17 +40,6 @@ func TestTransitDelayFollowsTheHonestRelays(t *testing.T) {
 			if estimate := measureTransit(t, jitter, colluderError); estimate < longest*9/10 || estimate > longest*3/2 {
 				t.Errorf("colluder error %v: the estimate is %v; expected 0.9 to 1.5 times the longest honest delay, %v", colluderError, estimate, longest)
 			}
-		}
-	}
-}
-
-func TestSchedulingDelayIgnoresOnePause(t *testing.T) {
-	f := newFixture(t)
-	f.run(30*time.Second, f.reply)
-	for _, expected := range []time.Duration{0, 300 * time.Millisecond} {
-		f.RecordSchedulingDelay(300 * time.Millisecond)
-		if f.run(batchInterval, f.reply); f.GetDelays().Scheduling.Duration() != expected {
-			t.Errorf("the scheduling delay is %v; expected %v", f.GetDelays().Scheduling.Duration(), expected)
 		}
 	}
 }

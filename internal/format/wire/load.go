@@ -27,24 +27,24 @@ type LoadReport struct {
 	ByteRate Attenuation
 	// Probability is the share of submissions that it admits.
 	Probability Attenuation
-	// HostShare is the share of new submissions that its host could take. It is 1 unless that has no idle time.
-	HostShare Attenuation
+	// BusyShare is that of package hostload.
+	BusyShare Share
 	// HasBacklog: new tips fill its uplink, or wait for seconds on most of its links.
 	HasBacklog bool
 }
 
 // NewLoadReport rounds its arguments. A byteRate of 0 means unknown.
-func NewLoadReport(byteRate, probability, hostShare float64, hasBacklog bool) LoadReport {
+func NewLoadReport(byteRate, probability float64, busyShare Share, hasBacklog bool) LoadReport {
 	if byteRate == 0 {
 		byteRate = maxByteRate
 	}
-	return LoadReport{newAttenuation(byteRate / maxByteRate), newAttenuation(probability), newAttenuation(hostShare), hasBacklog}
+	return LoadReport{newAttenuation(byteRate / maxByteRate), newAttenuation(probability), busyShare, hasBacklog}
 }
 
 const loadReportSize = 4
 
 func appendLoadReport(encoded []byte, report LoadReport) []byte {
-	if encoded = append(encoded, byte(report.ByteRate), byte(report.Probability), byte(report.HostShare), 0); report.HasBacklog {
+	if encoded = append(encoded, byte(report.ByteRate), byte(report.Probability), byte(report.BusyShare), 0); report.HasBacklog {
 		encoded[len(encoded)-1] = 1
 	}
 	return encoded
@@ -52,7 +52,7 @@ func appendLoadReport(encoded []byte, report LoadReport) []byte {
 
 // parseLoadReport decodes loadReportSize bytes.
 func parseLoadReport(encoded []byte) (report LoadReport, isValid bool) {
-	return LoadReport{Attenuation(encoded[0]), Attenuation(encoded[1]), Attenuation(encoded[2]), encoded[3] == 1}, encoded[3] <= 1
+	return LoadReport{Attenuation(encoded[0]), Attenuation(encoded[1]), Share(encoded[2]), encoded[3] == 1}, encoded[3] <= 1
 }
 
 // GetByteRate returns ByteRate in bytes per second.

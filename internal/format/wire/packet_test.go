@@ -17,10 +17,10 @@ func newCell(headerSize int) wire.Packet {
 var (
 	probe      = wire.Packet{Probe: &wire.Probe{Nonce: 7}}
 	probeReply = wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: 7, Time: clock.Instant{Local: -1, Network: 2}}}
-	packets    = []wire.Packet{newCell(64), probe, probeReply, {Acknowledgment: &wire.Acknowledgment{Round: 1 << 40, LaterRounds: 0x8001}}, {Heartbeat: &wire.Heartbeat{IsPortClosed: true, Delays: wire.Delays{Transit: 255, Scheduling: 3, Queueing: 1}}},
+	packets    = []wire.Packet{newCell(64), probe, probeReply, {Acknowledgment: &wire.Acknowledgment{Round: 1 << 40, LaterRounds: 0x8001}}, {Heartbeat: &wire.Heartbeat{IsPortClosed: true, Delays: wire.Delays{Transit: 255, Scheduling: 3, BusyShare: 1}}},
 		{Heartbeat: &wire.Heartbeat{Reports: []wire.DutyReport{{Round: 1 << 40, Layer: 2, Digests: []wire.KeyDigest{1, 1, 65535}}, {Digests: make([]wire.KeyDigest, 4)}}}},
 		{TokenBatch: &wire.TokenBatch{Nonce: 3, Blocks: wire.TokenBlocks{7: {255: 1}}}}, {TokenBatch: &wire.TokenBatch{IsReply: true}},
-		{ProbeReply: &wire.ProbeReply{Epoch: 3, SyncedHeight: 1 << 40, Load: wire.NewLoadReport(1e6, 0.5, 0.25, true), Flood: (wire.ReportIssued | wire.ReportSaturated).WithTokenWait(1 << 42)}},
+		{ProbeReply: &wire.ProbeReply{Epoch: 3, SyncedHeight: 1 << 40, Load: wire.NewLoadReport(1e6, 0.5, 16, true), Flood: (wire.ReportIssued | wire.ReportSaturated).WithTokenWait(1 << 42)}},
 		{Keepalive: &wire.Keepalive{}}, {Probe: &wire.Probe{Nonce: 7, Forwarding: &wire.Forwarding{Prober: 1, Target: 1 << 19}}},
 		{ProbeReply: &wire.ProbeReply{Nonce: 7, Forwarding: &wire.Forwarding{Prober: 1, Target: 2, Tag: wire.ForwardingTag{15: 3}}}},
 		{Release: &wire.Release{Round: 1 << 40, Message: []byte("message")}},

@@ -86,5 +86,5 @@ func WriteError(writer http.ResponseWriter, err error) {
 
 // restrictStatus removes what a device does not need, and could use to time the desk's own tips.
 func restrictStatus(status *client.Status) {
-	status.Counters, status.Chain.PooledCount, status.Chain.OldestPooledSeconds, status.SchedulingDelaySeconds = map[string]uint64{}, 0, 0, 0
+	status.Counters, status.Chain.PooledCount, status.Chain.OldestPooledSeconds, status.SchedulingDelaySeconds, status.BusyShare = map[string]uint64{}, 0, 0, 0, 0
 }

@@ -966,7 +966,8 @@ components:
         has_availability_bitmap: {type: boolean, description: Whether the monitor's list of available relays is fresh.}
         excluded_share: {type: number, description: The share of relays that are excluded for dropping cells.}
         slot_extension_s: {type: number, description: The time that the monitor adds to each hop of a tree because of delays.}
-        scheduling_delay_s: {type: number, description: 'How late this host runs the timers of the node, at the 97th percentile.'}
+        scheduling_delay_s: {type: number, description: 'The longest delay of the timers of the node in about the last second, or 0 below 0.01.'}
+        busy_share: {type: number, description: 'The share of the time in which the node works or waits for a core, or 0 below 0.125.'}
         is_left_out: {type: boolean, description: Whether senders avoid this relay.}
         tree_rate: {type: integer, description: The operator's factor for this desk's trees per round.}
         hop_success: {type: number, description: The share of cells that survive a hop.}

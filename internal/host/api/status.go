@@ -52,6 +52,7 @@ func convertStatus(status Status) client.Status {
 	head := &status.Chain.Head
 	converted := client.Status{
 		SlotExtensionSeconds: status.SlotExtension.Seconds(), SchedulingDelaySeconds: status.Delays.Scheduling.Duration().Seconds(),
+		BusyShare: status.Delays.BusyShare.GetFraction(),
 
 		IsReady:              status.IsReady && status.StoreError == nil,
 		IsCatchingUp:         status.IsCatchingUp,

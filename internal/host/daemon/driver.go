@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -76,6 +77,8 @@ type driver struct {
 	// The latest read of the links ended at linksReadAt. receiveDuration is the longest of the recent ones.
 	linksReadAt     clock.Local
 	receiveDuration time.Duration
+	// idleUntil is the planned end of the loop's latest sleep.
+	idleUntil clock.Local
 	// wallLead is how far the wall clock was ahead of local time at the last event.
 	wallLead time.Duration
 	// now is the time of the latest event.
@@ -206,7 +209,11 @@ func (driver *driver) poll() clock.Local {
 		interval = activePollInterval
 	}
 	dueAt := min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
-	return min(dueAt, driver.clock.readTime().Add(min(driver.timers.RunDue(), interval)))
+	dueAt = min(dueAt, driver.clock.readTime().Add(min(driver.timers.RunDue(), interval)))
+	end := driver.clock.readTime()
+	driver.core.RecordBusyPeriod(end.Sub(min(cmp.Or(driver.idleUntil, start), start)))
+	driver.idleUntil = max(dueAt, end)
+	return dueAt
 }
 
 // yieldsToCells reports whether reading the links at now would probably delay cells. On a saturated host, a

@@ -30,6 +30,8 @@ type scriptedCore struct {
 	packetAt clock.Local
 	receipt  *outbox.Receipt
 	warnings []node.Warning
+
+	busyDuration time.Duration
 }
 
 func (core *scriptedCore) GetStatus(clock.Local) node.Status {
@@ -39,6 +41,8 @@ func (core *scriptedCore) GetStatus(clock.Local) node.Status {
 func (core *scriptedCore) NextTick() clock.Local { return core.nextTick }
 
 func (*scriptedCore) NextCellTick() clock.Local { return clock.Never }
+
+func (core *scriptedCore) RecordBusyPeriod(duration time.Duration) { core.busyDuration += duration }
 
 func (core *scriptedCore) TakeActions() (actions node.Actions) {
 	actions, core.actions = core.actions, actions
@@ -261,6 +265,20 @@ func TestCellThatArrivesDuringASlowPollPrecedesTheTick(t *testing.T) {
 		newDriver(core, &slowNetwork{}, local).poll()
 		if core.packetAt != slotEnd-1 || !slices.Equal(core.ticks, []clock.Local{local.readTime()}) {
 			t.Errorf("a cell at %d and ticks at %v; expected %d and %d", core.packetAt, core.ticks, slotEnd-1, local.readTime())
+		}
+	})
+}
+
+func TestBusyPeriodsHaveTheLateWakeUpsAndTheWorkButNoSleep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wakeUpDelay = 7 * time.Millisecond
+		for network, workDuration := range map[network]time.Duration{&recordingNetwork{}: 0, &slowNetwork{}: 150 * time.Millisecond} {
+			core := &scriptedCore{nextTick: clock.Never}
+			driver := newDriver(core, network, newFakeClock())
+			time.Sleep(max(driver.poll().Sub(driver.clock.readTime()), 0) + wakeUpDelay)
+			if driver.poll(); core.busyDuration != 2*workDuration+wakeUpDelay {
+				t.Errorf("two polls were busy for %v; expected %v", core.busyDuration, 2*workDuration+wakeUpDelay)
+			}
 		}
 	})
 }
