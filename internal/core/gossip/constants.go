@@ -58,6 +58,8 @@ const (
 	requestTimeoutFactor = 4
 	minRequestTimeout    = 600 * time.Millisecond
 	maxRequestTimeout    = 5 * time.Second
+	// minRepairTimeout allows for the retransmission of one lost packet of a request or its reply.
+	minRepairTimeout = 200 * time.Millisecond
 	// A link's request window starts here, grows by one per prompt body, and halves
 	// on a slow reply. Anyone can open an inbound link, so it starts small.
 	initialOutboundWindow = 16

@@ -70,6 +70,7 @@ func (gossip *Gossip) updateRoutes(now clock.Instant) {
 	}
 	delay := gossip.getOriginDelay(gossip.FindNextRound(now.Network)) + gossip.deadline
 	round := gossip.FindNextRound(now.Network.Add(gossip.timetable.RoundDuration()/4 - delay))
+	gossip.slotExtension = gossip.timetable.GetSlotExtension(round)
 	gossip.updatedAt, gossip.nextUpdateAt = now.Local, gossip.roundUpToAnnounceTick(now.ToLocal(gossip.getReleaseTime(round)).Add(delay))
 }
 

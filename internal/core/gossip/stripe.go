@@ -66,6 +66,8 @@ type stripeState struct {
 	timetable               schedule.Timetable
 	deadline                time.Duration
 	updatedAt, nextUpdateAt clock.Local
+	// slotExtension is that of the round of nextUpdateAt.
+	slotExtension time.Duration
 	// isPlanned: the stripes' departures, weights and order of children are up to date.
 	isPlanned bool
 	// missedAt is when a parent last failed to push.

@@ -19,10 +19,10 @@ type want struct {
 	holderBits uint64
 	// requestedFrom is nil unless a request is open and has not timed out.
 	requestedFrom *link
-	// changedAt is when it was created, or last lost its request. hedgeAt is 0 before the first request.
-	changedAt, hedgeAt clock.Local
-	failures           []supplyFailure
-	isDone             bool
+	// changedAt is when it was created, or last lost its request. The other two are 0 before the first request.
+	changedAt, firstRequestAt, hedgeAt clock.Local
+	failures                           []supplyFailure
+	isDone                             bool
 }
 
 // supplyFailure is the last time at which a peer was asked for a want and did not supply it.
@@ -59,16 +59,25 @@ func (gossip *Gossip) finishWant(wanted *want) {
 func (gossip *Gossip) mayRequest(now clock.Local, neighbor *link, wanted *want, isIdle bool) bool {
 	if wanted.requestedFrom != nil {
 		// Colluders could otherwise hold a message in turns, each for a timeout that they have stretched.
-		return now >= wanted.hedgeAt && isIdle && neighbor.isOutbound && wanted.requestedFrom != neighbor
+		return isIdle && neighbor.isOutbound && wanted.requestedFrom != neighbor && (now >= wanted.hedgeAt || gossip.isRepairOverdue(now, neighbor, wanted))
 	}
 	lastResortAge := 2 * gossip.getRequestTimeout()
 	isDoubtful := now < neighbor.puller.penaltyUntil || !neighbor.isOutbound && !neighbor.puller.hasSupplied && len(wanted.failures) > 0
 	return (!isDoubtful || now.Sub(wanted.changedAt) >= lastResortAge) && !wanted.isBarred(neighbor.peer, now.Add(-lastResortAge))
 }
 
+// isRepairOverdue reports whether neighbor would long have supplied a message that the pushes have omitted. All such links are then asked,
+// after a time that no other neighbor can extend. A sender that gets its own message late retries it, and whoever has
+// delayed it there learns the sender (journal/causes-of-retries.md).
+func (gossip *Gossip) isRepairOverdue(now clock.Local, neighbor *link, wanted *want) bool {
+	return len(gossip.stripes) > 0 && gossip.takesPushes() && !gossip.isBacklogged && now >= neighbor.puller.penaltyUntil &&
+		now.Sub(wanted.firstRequestAt) >= minRepairTimeout+2*neighbor.minLatency+extensionFactor*gossip.slotExtension
+}
+
 func (wanted *want) recordRequest(now clock.Local, neighbor *link) {
 	wanted.referenceCount++
-	wanted.hedgeAt = max(cmp.Or(wanted.hedgeAt, now.Add(maxRequestTimeout)), now.Add(minRequestTimeout))
+	wanted.firstRequestAt = cmp.Or(wanted.firstRequestAt, now)
+	wanted.hedgeAt = max(wanted.firstRequestAt.Add(maxRequestTimeout), now.Add(minRequestTimeout))
 	wanted.requestedFrom = cmp.Or(wanted.requestedFrom, neighbor)
 }
 

@@ -96,3 +96,21 @@ func TestRepeatedOffersOfAFailingMessageDoNotQueueUp(t *testing.T) {
 		}
 	}
 }
+
+// A sender that lacks its own message at the retry deadline sends it again, which names it to those that have delayed it.
+func TestColludersCannotProlongTheRepairOfAPush(t *testing.T) {
+	n := newStripedNetwork(t)
+	receiver, withheld := n.peers[dialerIndex], n.signSingles(1)[0]
+	n.isChainStopped, receiver.replyLatency = true, maxRequestTimeout
+	honest := slices.IndexFunc(receiver.links, func(l *link) bool { return l != receiver.stripes[receiver.getStripeIndex(withheld)].parent })
+	for index, neighbor := range receiver.links {
+		if colluder := n.peers[neighbor.peer]; index != honest {
+			colluder.editFrame, colluder.deadline = func(frame *wire.Frame) { frame.Pushes, frame.Bodies = nil, nil }, 0
+			n.release(colluder, withheld)
+		}
+	}
+	supplier := n.peers[receiver.links[honest].peer]
+	n.release(supplier, withheld)
+	n.run(supplier.deadline + 2*sweepInterval)
+	n.assertLogs([]*peer{receiver}, withheld)
+}

@@ -53,6 +53,7 @@ var definitions = []definition{
 	{name: "drop_pattern", evidence: []evidenceKind{evidenceDrops}},
 	{name: "uptime", evidence: []evidenceKind{evidenceUptime}},
 	{name: "retry_deadline", evidence: []evidenceKind{evidenceRetryDeadline}},
+	{name: "push_time", evidence: []evidenceKind{evidencePushDeadline}},
 	{name: "stop_time", evidence: []evidenceKind{evidenceLastAttempt}},
 	{name: "continuation_time", evidence: []evidenceKind{evidenceContinuation}},
 	{name: "crash_time", evidence: append([]evidenceKind{evidenceCrash}, soundEvidence...)},
@@ -76,6 +77,7 @@ var definitions = []definition{
 	{name: "tree_rate", evidence: append([]evidenceKind{evidenceTreeRate}, countingEvidence...)},
 	{name: "twin_mark", evidence: []evidenceKind{evidenceTwinMarks}},
 	{name: "slot_extension", evidence: []evidenceKind{evidenceSlotExtensions}},
+	{name: "late_return", evidence: []evidenceKind{evidenceLateReturn, evidenceAllAttempts, evidenceUptime}},
 	{name: "returned_desk", evidence: []evidenceKind{evidenceReturns, evidenceAllAttempts, evidencePlainDrops, evidenceUptime}},
 	{name: "stopped_retries", evidence: []evidenceKind{evidenceStoppedRetries, evidenceReturns, evidenceAllAttempts, evidencePlainDrops}},
 }

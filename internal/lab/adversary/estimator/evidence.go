@@ -104,6 +104,10 @@ const (
 	evidenceTwinMarks
 	// Those that had the bitmap whose slot extension explains the round of a retry.
 	evidenceSlotExtensions
+	// Those that still lacked the message at the retry deadline after its first release.
+	evidenceLateReturn
+	// Those that pushed the message before the retry deadline, unless a retry followed.
+	evidencePushDeadline
 	evidenceKindCount
 )
 
@@ -142,6 +146,8 @@ var evidenceSources = [evidenceKindCount]func(*analysis, scores, *broadcast){
 	evidenceStoppedRetries:  (*analysis).addStoppedRetries,
 	evidenceTwinMarks:       (*analysis).addTwinMarks,
 	evidenceSlotExtensions:  (*analysis).addSlotExtensions,
+	evidenceLateReturn:      (*analysis).addLateReturn,
+	evidencePushDeadline:    (*analysis).addPushDeadline,
 }
 
 // proofOdds stands in for the infinite odds of a trace that leaves no doubt.

@@ -23,6 +23,8 @@ const (
 	unseenAttemptScore = -1.3
 	// unseenPairScore is the same for a pair of leaves.
 	unseenPairScore = -0.5
+	// timelyReturnScore is the log likelihood ratio of no retry, if a third of the peers miss the deadline.
+	timelyReturnScore = 0.4
 )
 
 // addFirstAnnouncer votes for the peer that announced first.
@@ -100,6 +102,41 @@ func (a *analysis) addMergedDeadlines(total scores, sent *broadcast) {
 		}
 		return unseenPairScore * min(max(float32(announcedMs-getDeadlineMs(last))/maxAnnounceDelayMs, 0), 1)
 	})
+}
+
+// addLateReturn takes every broadcast to have been retried although it had spread. That is wrong for most, but the promise
+// holds for retried ones alone. A peer that a colluder has served may announce the message to no colluder.
+func (a *analysis) addLateReturn(total scores, sent *broadcast) {
+	if sent.announcedRound == 0 {
+		return
+	}
+	deadlineMs := sent.ToMs(a.getRetryDeadline(sent.announcedRound)) + deadlineToleranceMs
+	for _, peer := range a.suspects {
+		announcedMs := int64(sent.AnnouncedMs[peer])
+		if sent.Requesters.Contains(peer) && (announcedMs == 0 || announcedMs >= deadlineMs) {
+			total[peer] -= contradictionScore
+		}
+		if announcedMs >= deadlineMs {
+			total[peer] -= contradictionScore
+		}
+	}
+}
+
+// addPushDeadline scores the peers that had a message by the retry deadline after its release. Colluders hear only the first few
+// push it, and the later offers do not show when the others got it. So unlike addRetryDeadline, it assumes nothing about those.
+func (a *analysis) addPushDeadline(total scores, sent *broadcast) {
+	if sent.announcedRound == 0 || len(sent.rounds) == 0 {
+		return
+	}
+	deadline, score := a.getRetryDeadline(sent.announcedRound), float32(timelyReturnScore)
+	if a.GetRoundStart(sent.rounds[len(sent.rounds)-1]) >= deadline {
+		score = contradictionScore
+	}
+	for peer, announcedMs := range sent.AnnouncedMs {
+		if announcedMs != 0 && int64(announcedMs) < sent.ToMs(deadline) {
+			total[peer] += score
+		}
+	}
 }
 
 // addByAnnouncement scores each peer by when it announced a message. A peer that

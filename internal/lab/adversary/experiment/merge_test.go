@@ -114,6 +114,21 @@ func TestAimedRetriesAreNamedWithoutSkips(t *testing.T) {
 	}
 }
 
+func TestStalledReturnsAreNamedAtAShortDeadline(t *testing.T) {
+	t.Parallel()
+	_, report, _ := simulate(t, "stalled-returns", 1, nil)
+	named := report.NamedShareDetails.Retried
+	if t.Log(named); named == nil || named.Estimator != "late_return" || named.Low < 3*checker.MaxNamedShare {
+		t.Errorf("the retried share is %+v; expected that late_return names significantly more than 15%%", named)
+	}
+}
+
+func TestTimesOfPushesAreEvidenceAtAShortDeadline(t *testing.T) {
+	t.Parallel()
+	_, report, _ := simulate(t, "short-push-deadline", 1, nil)
+	checkEvidence(t, report, "push_time", "uptime")
+}
+
 func TestSparingDoesNotDependOnTheWorkerCount(t *testing.T) {
 	t.Parallel()
 	edit := func(edited *scenario.Scenario) { edited.Phases[0].ChannelLength = 2 }
