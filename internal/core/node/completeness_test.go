@@ -104,6 +104,7 @@ func recordCompleteness(t *testing.T, fault string, areLinksCut bool) (record co
 }
 
 func TestIncompleteLogIsNeverReportedAsComplete(t *testing.T) {
+	t.Parallel()
 	// The first tips cross a cut of the links in cells, so that case has channels.
 	faults := map[string]string{"links": "channel_share = 1\nchannel_length = 4"}
 	for _, kind := range []string{"partition", "full_disk", "pause", "suspend"} {
@@ -121,6 +122,7 @@ func TestIncompleteLogIsNeverReportedAsComplete(t *testing.T) {
 }
 
 func TestLogIsReportedAsCompleteWithOrWithoutDirectories(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]string{"with": "", "without": "[[fault]]\nkind = 'directory_loss'\nat_s = 20\nduration_s = 35\ncount = 2"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 
 // A new epoch gives every node a gap unless half of the relays remember all that they have confirmed.
 func TestOnlyAPossibleRollbackInterruptsFollowingTheChain(t *testing.T) {
+	t.Parallel()
 	for kind, expectedCount := range map[string]int{"partition": 0, "pause": 6, "suspend": 6, "crash": 6} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

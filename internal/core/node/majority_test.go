@@ -140,6 +140,7 @@ func (counter warningCounter) Tick(now clock.Local) {
 }
 
 func TestLongRoundTripsCauseNoWarningOfAnUnprovenMajority(t *testing.T) {
+	t.Parallel()
 	plan := scenariotest.ParsePlan(t, `
 		peers = 16
 		cipher_suite = "fast"

@@ -44,6 +44,7 @@ func (checker heightChecker) TakeActions() node.Actions {
 }
 
 func TestRelayWithAFailingSyncConfirmsNoUnsyncedMessage(t *testing.T) {
+	t.Parallel()
 	plan := scenariotest.ParsePlan(t, `
 		peers = 16
 		cipher_suite = "fast"

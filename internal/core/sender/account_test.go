@@ -69,6 +69,7 @@ func countSlowTips(budget *roster.ChannelBudget, reservedCount int) int {
 
 // Members 200 to 999 are honest, and the first 100 of order are offline.
 func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
+	t.Parallel()
 	budget := newMeteredFixture(t, 1000, 1000).Roster.GetChannelBudget()
 	full, slow := int(budget.MaxLength), countSlowTips(budget, 0)
 	for name, test := range map[string]struct {
@@ -110,6 +111,7 @@ func TestChannelLengthFollowsTheMembersThatStayOnline(t *testing.T) {
 
 // Half of the honest relays go offline at each broadcast, so after a few only the colluders have stayed.
 func TestColludersAndMembersWithoutHeartbeatsDoNotProlongAChannel(t *testing.T) {
+	t.Parallel()
 	for _, relayCount := range []int{1000, 900} {
 		f, random := newMeteredFixture(t, 1000, relayCount), rand.New(rand.NewPCG(1, 2))
 		length := 0
@@ -129,6 +131,7 @@ func TestColludersAndMembersWithoutHeartbeatsDoNotProlongAChannel(t *testing.T) 
 }
 
 func TestRetriesAndSmallPoolsShortenAChannelButStopNoBroadcast(t *testing.T) {
+	t.Parallel()
 	var remainingCounts []int
 	fullCount := int(roster.NewDefaultParameters(1000).MaxChannelLength) - 1
 	for _, test := range []struct {
@@ -235,6 +238,7 @@ func TestExhaustedBudgetStaysExhausted(t *testing.T) {
 }
 
 func TestLongQueueOfAChannelIsNotDeferred(t *testing.T) {
+	t.Parallel()
 	for _, isRestart := range []bool{false, true} {
 		f := newMergingFixture(t)
 		f.SetRoster(rostertest.NewNetwork(t, 1000, func(parameters *roster.Parameters, _ []roster.Member) {

@@ -38,6 +38,7 @@ func TestRetractionSupersedesADeferredCorrection(t *testing.T) {
 }
 
 func TestRetractionAwaitsItsDeferredTipAndThenSupersedesNothing(t *testing.T) {
+	t.Parallel()
 	f := newLongLivedFixture(t)
 	deferred := f.submitFrame(message.FrameKindTip)
 	f.restart()
@@ -50,6 +51,7 @@ func TestRetractionAwaitsItsDeferredTipAndThenSupersedesNothing(t *testing.T) {
 }
 
 func TestCorrectionOutlastsARetractionThatIsCancelled(t *testing.T) {
+	t.Parallel()
 	f := newLongLivedFixture(t)
 	correction := f.submitFrame(message.FrameKindCorrection)
 	f.restart()
@@ -99,6 +101,7 @@ func TestRetractionIsAcceptedOnceItsCorrectionHasReturned(t *testing.T) {
 
 // Every reader knows the desk of a public tip's amendment, and an asker that of its answer.
 func TestAmendmentOrAnswerDoesNotLeaveWithAnotherTip(t *testing.T) {
+	t.Parallel()
 	const sampleCount = 12
 	f := newLongLivedFixture(t)
 	for _, kind := range []uint8{message.FrameKindCorrection, message.FrameKindRetraction, message.FrameKindReply} {
@@ -127,6 +130,7 @@ func TestAmendmentOrAnswerDoesNotLeaveWithAnotherTip(t *testing.T) {
 }
 
 func TestRetractionLeavesWithItsDeferredTip(t *testing.T) {
+	t.Parallel()
 	f := newLongLivedFixture(t)
 	for range 8 {
 		f.round = 0
@@ -176,6 +180,7 @@ func TestCancellationReleasesNoAmendmentThatMayHaveLeft(t *testing.T) {
 }
 
 func TestSecondOutageDoesNotSeparateADeferredTipFromWhatAwaitsIt(t *testing.T) {
+	t.Parallel()
 	f := newLongLivedFixture(t)
 	for range 8 {
 		f.round = 0

@@ -43,6 +43,7 @@ func (f *fixture) takeBurst(conditions sender.Conditions, maxCount int) (count i
 }
 
 func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
+	t.Parallel()
 	limit, growingSizes := int(roster.NewDefaultParameters(largeMemberCount).MaxBurstSize), []int{1}
 	for size := range limit + 1 {
 		growingSizes = append(growingSizes, min(size+1, limit))
@@ -72,6 +73,7 @@ func TestBurstsWithAMergeGrowOnlyWithFailures(t *testing.T) {
 }
 
 func TestSingleTipLimitsFallWithTheAbsentRelays(t *testing.T) {
+	t.Parallel()
 	for absentPercent, expected := range map[int][]int{10: {1, 1, 2, 3, 4}, 30: {1, 1, 2, 3, 3}, 45: {1, 1, 2, 2, 2}} {
 		f := newMergingFixture(t)
 		findings := availability.Findings{IssuedAt: f.getTime().Network}

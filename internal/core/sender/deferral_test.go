@@ -55,6 +55,7 @@ func checkUniformDelays(t *testing.T, name string, delays []int, spreadRounds fl
 var linkOutageNames = []string{"no trees", "lost cells", "unnoticed cut", "partition"}
 
 func TestReleaseAfterAShortOutageOfTheHostDoesNotShowWhenTheNodeReturned(t *testing.T) {
+	t.Parallel()
 	f := newLongLivedFixture(t)
 	for _, name := range []string{"restart", "suspend", "full disk"} {
 		checkUniformDelays(t, name, f.sampleDeferrals(outbox.Submission{Payload: tip}, outages[name], 6), returnSpreadRounds)
@@ -67,6 +68,7 @@ func TestReleaseAfterAShortOutageOfTheHostDoesNotShowWhenTheNodeReturned(t *test
 }
 
 func TestOutageOfTheHostReplacesTheDeferralOfALinkOutage(t *testing.T) {
+	t.Parallel()
 	f := newLongLivedFixture(t)
 	for _, name := range []string{"suspend", "full disk"} {
 		checkUniformDelays(t, name, f.sampleDeferrals(outbox.Submission{Payload: tip}, func(f *fixture, resumeRound int) {
@@ -78,6 +80,7 @@ func TestOutageOfTheHostReplacesTheDeferralOfALinkOutage(t *testing.T) {
 }
 
 func TestReplacedDeferralKeepsAnAmendmentWithItsTip(t *testing.T) {
+	t.Parallel()
 	f := newLongLivedFixture(t)
 	for sample := range 10 {
 		f.round, f.Random = 0, csprng.New([32]byte{byte(sample)})
@@ -95,6 +98,7 @@ func TestReplacedDeferralKeepsAnAmendmentWithItsTip(t *testing.T) {
 }
 
 func TestReleaseAfterAnOutageOfTheLinkIsSpreadInProportionToIt(t *testing.T) {
+	t.Parallel()
 	const outageRounds, detectionRounds = 94, 6
 	f := newRenewingFixture(t)
 	f.SetRoster(rostertest.NewNetwork(t, 1000, func(parameters *roster.Parameters, _ []roster.Member) {
@@ -115,11 +119,13 @@ func TestShortOutageOfTheLinkDefersLongerIfFewTipsAreRetried(t *testing.T) {
 }
 
 func TestLongOutageOfTheLinkDefersNoLongerThanARestart(t *testing.T) {
+	t.Parallel()
 	f := newLongLivedFixture(t)
 	checkUniformDelays(t, "partition", f.sampleDeferrals(nextInChannel, outages["partition"], 120), returnSpreadRounds)
 }
 
 func TestOutageDefersNothingInASmallNetworkOrIfNobodyCanSeeIt(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range outages {
 		fixturesByOutageRounds := map[int]*fixture{600: newFixture(t), 2: newLongLivedFixture(t)}
 		if name == "restart" {

@@ -408,6 +408,7 @@ func (f *fixture) loseQuorum(source chain.IndexSource) {
 
 // An epoch voids only what follows its base, and no checkpoint lists a closed hour.
 func TestGapThatFollowsTheClosureOfItsHourLimitsNoRenewal(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		isClosedAtBase, hasEarlierLoss   bool
 		isRestored, isRenewedBeforeEpoch bool

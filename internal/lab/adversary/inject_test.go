@@ -26,6 +26,7 @@ func simulateInjection(t *testing.T, behavior string, hasDirectory bool) *sim.Re
 }
 
 func TestTokensBoundOneMembersFlood(t *testing.T) {
+	t.Parallel()
 	for behavior, refusal := range map[string]counter.Event{
 		"inject": counter.OfferRefused, "inject-orphans": counter.OfferRefused, "inject-tokens": counter.TokenInvalid, "inject-trees": counter.ReleaseRefused,
 	} {

@@ -98,6 +98,7 @@ func simulate(t *testing.T, fault string, wrap Wrapper) *checker.Report {
 }
 
 func TestEachDefectFailsItsChecks(t *testing.T) {
+	t.Parallel()
 	if tested := slices.Sorted(maps.Keys(expectations)); !slices.Equal(tested, ListNames()) {
 		t.Fatalf("the tested defects are %q; expected %q", tested, ListNames())
 	}
@@ -122,6 +123,7 @@ func TestEachDefectFailsItsChecks(t *testing.T) {
 }
 
 func TestSameScenariosPassWithoutADefect(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"", killAccepted, killPending, longOutage, requireRecovery, fullDisks, shortHistory, restartAfterGap, directoryOutage} {
 		if report := simulate(t, fault, nil); len(report.Violations) > 0 || report.Accepted == 0 {
 			t.Errorf("with %q, expected accepted broadcasts and no violation:\n%s", fault, report.FormatSummary())
@@ -130,6 +132,7 @@ func TestSameScenariosPassWithoutADefect(t *testing.T) {
 }
 
 func TestBriefExcessWaivesNoDeadline(t *testing.T) {
+	t.Parallel()
 	wrap, err := New("deliver-late")
 	if err != nil {
 		t.Fatal(err)
@@ -151,6 +154,7 @@ func TestUnknownDefectListsTheNames(t *testing.T) {
 }
 
 func TestRunWaitsForTheRestartOfKilledSenders(t *testing.T) {
+	t.Parallel()
 	wrap, err := New("forget-pending")
 	if err != nil {
 		t.Fatal(err)

@@ -30,6 +30,7 @@ func requireDetection(t *testing.T, document string, wrap Wrapper, violation str
 }
 
 func TestPauseOfAllPeersOnlyExtendsTheDeadline(t *testing.T) {
+	t.Parallel()
 	wrap, err := New("deliver-late")
 	if err != nil {
 		t.Fatal(err)
@@ -56,6 +57,7 @@ func (core restoreIgnorer) TakeActions() node.Actions {
 }
 
 func TestBroadcastOnARolledBackDiskNeedsAFinalAnswer(t *testing.T) {
+	t.Parallel()
 	requireDetection(t, `fault = [{kind = "crash", at_s = 20, duration_s = 1, share = 0.25, disk = "rolled_back", rollback_s = 0.1}]`+network,
 		func(core node.Core, _ node.Config) node.Core { return restoreIgnorer{core, map[message.ID]bool{}} }, "still pending")
 }
@@ -96,20 +98,24 @@ func (core *falseDeferrer) TakeActions() node.Actions {
 }
 
 func TestDeferralWithinTheHourOfSubmissionExtendsNoLimit(t *testing.T) {
+	t.Parallel()
 	requireDetection(t, "require_recovery = true"+network,
 		func(core node.Core, _ node.Config) node.Core { return &falseDeferrer{Core: core} }, "pending at a running sender")
 }
 
 func TestDeferralWithoutAnOutageIsNotPermittedInALargeNetwork(t *testing.T) {
+	t.Parallel()
 	requireDetection(t, "require_recovery = true\nlarge_network_rules = true"+network,
 		func(core node.Core, _ node.Config) node.Core { return &falseDeferrer{Core: core} }, "pending at a running sender")
 }
 
 func TestRetentionExcusesNoFailureOfAYoungBroadcast(t *testing.T) {
+	t.Parallel()
 	requireDetection(t, "require_recovery = true\nretention = {max_age_s = 60}"+network, newReceiptEditor(failInsteadOfAccepting), "broadcasts that failed")
 }
 
 func TestForkExcusesOnlyItsOwnBroadcasts(t *testing.T) {
+	t.Parallel()
 	const rollback = `fault = [{kind = "restart_all", at_s = 20, duration_s = 1, disk = "rolled_back", rollback_s = 5}]`
 	result, err := sim.Run(t.Context(), scenariotest.ParsePlan(t, rollback+network), sim.Options{WorkerCount: 1, WrapCore: newReceiptEditor(acceptEarly)})
 	if err != nil {
@@ -135,10 +141,12 @@ func (core poolInflater) GetStatus(now clock.Local) node.Status {
 }
 
 func TestPoolIsSampledBeforeTheDrain(t *testing.T) {
+	t.Parallel()
 	requireDetection(t, network, func(core node.Core, _ node.Config) node.Core { return poolInflater{core, core.NextTick()} }, "I11")
 }
 
 func TestFloorMustKeepTheHistory(t *testing.T) {
+	t.Parallel()
 	plan := scenariotest.ParsePlan(t, shortHistory+network)
 	// The roster is signed by then, so the directories keep 10 s where the checker expects 60.
 	result, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 1, AtBarrier: func(time.Duration) { plan.Parameters.HistoryS = 60 }})

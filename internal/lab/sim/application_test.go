@@ -65,6 +65,7 @@ func (core restartAcceptor) GetReceipt(id message.ID) (outbox.Receipt, bool) {
 
 // The acceptances that an interrupted write does excuse are in fuzz/testdata/acceptance-reported-*.
 func TestOnlyAnInterruptedWriteExcusesAReportInAMinority(t *testing.T) {
+	t.Parallel()
 	// Everything is submitted before the cut, so only the time of acceptance can break the rule.
 	const network = `
 		peers = 30

@@ -55,6 +55,7 @@ func TestCipherSuitesAcceptAndRejectAlike(t *testing.T) {
 }
 
 func TestFastSuiteDetectsTaggedBodies(t *testing.T) {
+	t.Parallel()
 	plan := newNetworkPlan(t, "")
 	plan.CipherSuite = scenario.CipherSuiteFast
 	simulation, err := newSimulation(plan, Options{})

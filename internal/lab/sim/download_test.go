@@ -25,6 +25,7 @@ const budgetedNetwork = `
 	`
 
 func TestBudgetedPeersDeliverOrReportEveryBroadcast(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string]string{
 		"no fault": "",
 		"crashes":  `fault = [{kind = "crash", at_s = 28, duration_s = 3, share = 0.25}]`,
@@ -101,6 +102,7 @@ func (log skipEditingLog) AppendGap(gap inbox.Gap, appendTime clock.Network) {
 }
 
 func TestCheckerCatchesBrokenBudgets(t *testing.T) {
+	t.Parallel()
 	editSkips := func(edit func(inbox.Gap) []inbox.Gap) func(*node.Config) {
 		return func(config *node.Config) { config.Log = skipEditingLog{config.Log, edit} }
 	}

@@ -122,6 +122,7 @@ func TestUpdatesLoseNoCell(t *testing.T) {
 }
 
 func TestUpdateSpreadsPastLyingNeighbors(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		rewrite  func(*wire.Frame)
 		expected counter.Event

@@ -51,6 +51,7 @@ func assertPromisesHold(t *testing.T, report *checker.Report) {
 }
 
 func TestResultDependsOnTheSeedAndNotOnWorkers(t *testing.T) {
+	t.Parallel()
 	const faults = `
 		[offline]
 		share = 0.1
@@ -96,6 +97,7 @@ func TestRealCipherSuiteKeepsThePromises(t *testing.T) {
 }
 
 func TestPromisesHoldUnderEachFault(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]string{
 		"torn disk":              `kind = "crash", share = 0.2, disk = "torn"`,
 		"rolled-back disk":       `kind = "crash", share = 0.2, disk = "rolled_back"`,
@@ -134,6 +136,7 @@ func (observer *logObserver) Tick(now clock.Local) {
 }
 
 func TestRestartFindsThePlannedDisk(t *testing.T) {
+	t.Parallel()
 	for disk, isExpected := range map[scenario.Disk]func(before, after inbox.Position) bool{
 		scenario.DiskKept:       func(before, after inbox.Position) bool { return after >= before },
 		scenario.DiskRolledBack: func(before, after inbox.Position) bool { return after > 0 && after < before },

@@ -49,6 +49,7 @@ func simulateDocument(t *testing.T, keys string) (*sim.Result, *Outcome) {
 }
 
 func TestBurstsAreCountedAndForcedToFail(t *testing.T) {
+	t.Parallel()
 	const failures = "control = {failed_bursts = 2}\n"
 	for name, test := range map[string]struct {
 		keys       string

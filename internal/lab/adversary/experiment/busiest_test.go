@@ -19,6 +19,7 @@ func TestColludersDoNotLearnTheBusiestSender(t *testing.T) {
 }
 
 func TestControlsHaveReadySendersAfterAShortWarmUp(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"late-acceptance", "signed-hour"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

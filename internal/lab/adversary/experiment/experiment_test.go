@@ -46,6 +46,7 @@ func simulate(t *testing.T, name string, workerCount int, edit func(*scenario.Sc
 // TestPositiveControls requires each estimator to be significantly above the limit
 // of P4 against its weakened network, and better than the simpler one it extends.
 func TestPositiveControls(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ scenario, estimator, simpler string }{
 		{"self-release", "first_spy", "combined"},
 		{"short-tree", "adversarial_path", "first_spy"},
@@ -143,6 +144,7 @@ func checkPooledControl(t *testing.T, control string, seedCount int, channelLeng
 }
 
 func TestForcedFailuresAddBursts(t *testing.T) {
+	t.Parallel()
 	_, report, outcome := simulate(t, "short-tree", 2, func(edited *scenario.Scenario) {
 		edited.Control.FailedBurstCount, edited.Parameters.RetryDelayMs = 2, 1000
 	})
@@ -157,6 +159,7 @@ func TestForcedFailuresAddBursts(t *testing.T) {
 }
 
 func TestInstrumentationDoesNotChangeTheRun(t *testing.T) {
+	t.Parallel()
 	plan, instrumented, _ := simulate(t, "short-tree", 2, nil)
 	plain, err := sim.Run(t.Context(), plan, sim.Options{WorkerCount: 2})
 	if err != nil {
@@ -168,6 +171,7 @@ func TestInstrumentationDoesNotChangeTheRun(t *testing.T) {
 }
 
 func TestBehaviorsCauseRetries(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range []string{"relay", "selective", "raise", "mark", "reveal", "flood"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
@@ -184,6 +188,7 @@ func TestBehaviorsCauseRetries(t *testing.T) {
 }
 
 func TestExportIsDeterministicAndComplete(t *testing.T) {
+	t.Parallel()
 	var exports [][]byte
 	for _, workerCount := range []int{1, 4} {
 		_, report, outcome := simulate(t, "no-mixing", workerCount, func(edited *scenario.Scenario) { edited.Adversary.Behavior = "selective" })

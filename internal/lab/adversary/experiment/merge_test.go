@@ -23,6 +23,7 @@ func checkEvidence(t *testing.T, report *checker.Report, estimator, simplerEstim
 
 // TestMergeControls has a weakened network for each term of the joint likelihood, and for each way to date a failure.
 func TestMergeControls(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		scenario, estimator, simpler string
 		edit                         func(*scenario.Scenario)
@@ -141,6 +142,7 @@ func TestSparingDoesNotDependOnTheWorkerCount(t *testing.T) {
 
 // TestCovertMethodsCauseRetries adds each method to first-hop drops.
 func TestCovertMethodsCauseRetries(t *testing.T) {
+	t.Parallel()
 	countRetries := func(t *testing.T, methods int) (count int) {
 		_, _, outcome := simulate(t, "two-root-cells", 1, func(edited *scenario.Scenario) {
 			edited.Adversary.Behavior, edited.Adversary.Count = "covert", methods

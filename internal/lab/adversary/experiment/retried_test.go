@@ -10,6 +10,7 @@ import (
 
 // A real run has only the time of delivery to tell which broadcasts were retried.
 func TestDeliveryTimeRevealsRetries(t *testing.T) {
+	t.Parallel()
 	checkSlowBroadcasts(t, `
 		parameters = {fanout = [1, 1, 1], max_burst_size = 1}
 		phase = [{duration_s = 30, rate = 3, payload_size = 8}]`)

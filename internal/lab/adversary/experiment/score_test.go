@@ -11,6 +11,7 @@ import (
 )
 
 func TestScoreCountsTop10AndConfidentGuesses(t *testing.T) {
+	t.Parallel()
 	const sender = 7
 	guesses := []estimator.Guess{
 		{Suspects: [10]roster.Index{sender}, Probability: 0.95},

@@ -22,6 +22,7 @@ import (
 // TestSampledStreamsCatchWeakNetwork records one simulation both in memory and as
 // the streams of real colluders.
 func TestSampledStreamsCatchWeakNetwork(t *testing.T) {
+	t.Parallel()
 	loaded, err := scenario.Load("../../../../scenarios/controls/short-tree.toml", scenario.Overrides{})
 	if err != nil {
 		t.Fatal(err)

@@ -56,6 +56,7 @@ func runSearch(t *testing.T, settings string, options leak.Options) *leak.Report
 
 // TestSearchFindsKnownLeaks names each leak only in its expected finding, which is "peer feature | condition".
 func TestSearchFindsKnownLeaks(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ settings, expected string }{
 		"root copies": {
 			separateCopies + `adversary = {share = 0.2, behavior = "drop-first"}`,
@@ -157,6 +158,7 @@ func TestReportDoesNotDependOnTheWorkerCount(t *testing.T) {
 }
 
 func TestSearchRefusesWhatCannotShowALeak(t *testing.T) {
+	t.Parallel()
 	for settings, expected := range map[string]string{
 		oneShots: "needs colluders", relaying + "phase = [{duration_s = 1}]": "needs submissions",
 	} {
