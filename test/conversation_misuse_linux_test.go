@@ -23,7 +23,8 @@ func TestRepeatAfterARollbackKeepsSecretsAndDuplicatesNothing(t *testing.T) {
 	tip, err := desk.Client.Broadcast(ctx, client.Submission{Payload: []byte(conversationTip), Secret: tipSecret})
 	checkNoError(t, err)
 	status, err := desk.Client.GetStatus(ctx)
-	checkNoError(t, errors.Join(err, cluster.SignalNode(desk.Index, syscall.SIGSTOP)))
+	checkNoError(t, err)
+	pauseNode(ctx, t, cluster, desk.Index)
 	restore := takeMachineSnapshot(t, desk)
 	checkNoError(t, cluster.SignalNode(desk.Index, syscall.SIGCONT))
 

@@ -216,8 +216,7 @@ func TestDirectoryThatIsRolledBackOrErasedLosesNothing(t *testing.T) {
 	snapshots := map[int]string{}
 	for index := range cluster.Directories {
 		snapshots[index] = t.TempDir()
-		checkNoError(t, cluster.SignalNode(index, syscall.SIGSTOP))
-		time.Sleep(50 * time.Millisecond) // The signal is asynchronous.
+		pauseNode(cluster.ctx, t, cluster.Cluster, index)
 		checkNoError(t, errors.Join(os.CopyFS(snapshots[index], os.DirFS(cluster.Nodes[index].Config.DataDir)), cluster.SignalNode(index, syscall.SIGCONT)))
 	}
 	cluster.waitForAcceptance()

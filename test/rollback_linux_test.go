@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 
@@ -15,7 +14,8 @@ func TestRepeatAfterARollbackIsNoSecondTip(t *testing.T) {
 	desk := cluster.Nodes[1]
 	expected.broadcastTips(ctx, t, desk, newTip("open", "an earlier tip"))
 	status, err := desk.Client.GetStatus(ctx)
-	checkNoError(t, errors.Join(err, cluster.SignalNode(1, syscall.SIGSTOP)))
+	checkNoError(t, err)
+	pauseNode(ctx, t, cluster, 1)
 	restore := takeMachineSnapshot(t, desk)
 	checkNoError(t, cluster.SignalNode(1, syscall.SIGCONT))
 

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/host/devnet"
 	"treecast/internal/lab/checker"
 )
 
@@ -43,7 +43,13 @@ func TestHostResumesAfterKill(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", directory, "treecast/cmd/...").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
-	start, basePort := time.Now().Add(time.Second), 10_000+2*rand.IntN(10_000)
+	// Other tests bind their ports on all addresses.
+	basePort, release, err := devnet.ReservePorts(12)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	start := time.Now().Add(time.Second)
 	runHost := func(ctx context.Context, index int) error {
 		output, err := exec.CommandContext(ctx, getPath("treecast-lab"), "run", getPath("scenario.toml"),
 			"--hosts", "127.0.0.2,127.0.0.3", "--host-index", strconv.Itoa(index), "--start", start.Format(time.RFC3339Nano),

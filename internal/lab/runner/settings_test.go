@@ -2,7 +2,6 @@ package runner
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"net/netip"
 	"os/exec"
 	"path/filepath"
@@ -28,7 +27,12 @@ func TestHostsGenerateOneRosterAndOnlyTheirOwnNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	addresses := []netip.Addr{netip.MustParseAddr("127.0.0.4"), netip.MustParseAddr("127.0.0.5"), netip.MustParseAddr("127.0.0.6")}
-	basePort := 10_000 + 2*rand.IntN(10_000)
+	// Other tests bind their ports on all addresses.
+	basePort, release, err := devnet.ReservePorts(10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
 	var firstRoster []byte
 	for hostIndex, expectedCount := range []int{1, 10, 10} {
 		options := Options{
