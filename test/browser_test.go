@@ -65,11 +65,16 @@ type browser struct {
 // which leads to 127.0.0.1.
 func startBrowser(ctx context.Context, t testing.TB, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	tab := &browser{t: t, profileDirectory: t.TempDir()}
+	t.Cleanup(func() { // The browser's child processes can outlive it, and write while the profile is removed.
+		for deadline := time.Now().Add(pageTimeout); os.RemoveAll(tab.profileDirectory) != nil && time.Now().Before(deadline); {
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(findBrowser(t)), chromedp.UserDataDir(tab.profileDirectory), chromedp.WindowSize(1200, 860), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP rebound.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.WSURLReadTimeout(pageTimeout))
 	ctx, stopAllocator := chromedp.NewExecAllocator(context.WithoutCancel(ctx), append(options, extraOptions...)...)
 	t.Cleanup(stopAllocator)
 	tab.ctx, _ = chromedp.NewContext(ctx)

@@ -2,6 +2,7 @@ package test
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"encoding/xml"
 	"fmt"
@@ -55,7 +56,8 @@ func (router *router) setForwarding(externalPort uint16, destination string, pro
 		if destination != "" {
 			script += fmt.Sprintf("; add rule ip router forward_%[1]s iifname eth0 %[1]s dport %d dnat to %s", protocol, externalPort, destination)
 		}
-		if output, err := router.tryRun("nft", script); err != nil {
+		// A mock service may answer a renewal while the end of the test kills its commands.
+		if output, err := router.tryRun("nft", script); err != nil && router.t.Context().Err() == nil {
 			router.t.Errorf("nft %s: %v: %s", script, err, output)
 		}
 	}
@@ -111,8 +113,9 @@ func (space *namespace) listenTCP(address string) (listener net.Listener) {
 }
 
 func (space *namespace) serveHTTP(address string, handler http.HandlerFunc) {
-	listener, server := space.listenTCP(address), &http.Server{Handler: handler}
-	space.t.Cleanup(func() { _ = server.Shutdown(space.ctx) })
+	listener := space.listenTCP(address)
+	server := &http.Server{Handler: handler, BaseContext: func(net.Listener) context.Context { return space.t.Context() }}
+	space.t.Cleanup(func() { _ = server.Shutdown(context.Background()) }) // The handlers need the namespace until they return.
 	go func() { _ = server.Serve(listener) }()
 }
 
