@@ -66,6 +66,8 @@ type reassembler struct {
 	delivered    recentSet
 	coders       coderCache
 	losses       Losses
+	// spare is the latest partial that was completed, or nil. Its buffer is in the processor's cache.
+	spare *partial
 }
 
 func newReassembler() *reassembler {
@@ -102,7 +104,8 @@ func (table *reassembler) addFragment(now time.Time, received fragment, layout L
 	if err := table.coders.restoreData(layout, entry.fragments); err != nil {
 		return nil, err
 	}
-	return entry.buffer[:entry.packetSize:entry.packetSize], nil
+	table.spare = entry
+	return slices.Clip(bytes.Clone(entry.buffer[:entry.packetSize])), nil
 }
 
 func (table *reassembler) getOldest() *partial { return table.byAge.Front().Value.(*partial) }
@@ -117,15 +120,18 @@ func (table *reassembler) findPartial(key packetKey) *partial {
 }
 
 func (table *reassembler) insertPartial(now time.Time, first fragment, layout Layout) *partial {
-	sender := first.key.sender
-	entry := &partial{
+	sender, size, entry := first.key.sender, layout.DatagramCount()*layout.getFragmentSize(), table.spare
+	if table.spare = nil; entry == nil || cap(entry.buffer) < size {
+		entry = &partial{buffer: make([]byte, size)}
+	}
+	*entry = partial{
 		key:          first.key,
 		packetSize:   first.packetSize,
 		route:        first.route,
 		missingCount: layout.DataCount,
 		deadline:     now.Add(reassemblyTimeout),
-		buffer:       make([]byte, layout.DatagramCount()*layout.getFragmentSize()),
-		fragments:    make([][]byte, 0, layout.DatagramCount()),
+		buffer:       entry.buffer[:size],
+		fragments:    slices.Grow(entry.fragments[:0], layout.DatagramCount()),
 	}
 	for region := range slices.Chunk(entry.buffer, layout.getFragmentSize()) {
 		entry.fragments = append(entry.fragments, region[:0])
@@ -134,19 +140,19 @@ func (table *reassembler) insertPartial(now time.Time, first fragment, layout La
 		table.removePartial(siblings[0])
 		table.losses.EvictedCount++
 	}
-	for table.partialBytes+len(entry.buffer) > maxPartialBytes {
+	for table.partialBytes+cap(entry.buffer) > maxPartialBytes {
 		table.removePartial(table.getOldest())
 		table.losses.EvictedCount++
 	}
 	entry.element = table.byAge.PushBack(entry)
 	table.bySender[sender] = append(table.bySender[sender], entry)
-	table.partialBytes += len(entry.buffer)
+	table.partialBytes += cap(entry.buffer)
 	return entry
 }
 
 func (table *reassembler) removePartial(entry *partial) {
 	table.byAge.Remove(entry.element)
-	table.partialBytes -= len(entry.buffer)
+	table.partialBytes -= cap(entry.buffer)
 	sender := entry.key.sender
 	table.bySender[sender] = slices.DeleteFunc(table.bySender[sender], func(other *partial) bool { return other == entry })
 	if len(table.bySender[sender]) == 0 {

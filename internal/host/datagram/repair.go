@@ -24,6 +24,8 @@ const (
 	maxSentBytes = 2 << 20
 	// maxSpareCount buffers hold the cells of a round.
 	maxSpareCount = 64
+	// minBufferSize holds the datagrams of any cell of the default trees, so that every spare fits.
+	minBufferSize = 6 * MaxSize
 )
 
 // MaxResentCount bounds the datagrams that a receiver can make its sender repeat.
@@ -59,20 +61,20 @@ type sentPackets struct {
 // takeSpare returns a buffer for the next packet, or nil.
 func (sent *sentPackets) takeSpare() (spare []byte) {
 	if last := len(sent.spares) - 1; last >= 0 {
-		spare, sent.spares = sent.spares[last], slices.Delete(sent.spares, last, last+1)
+		spare, sent.spares = sent.spares[last], sent.spares[:last]
 	}
 	return spare
 }
 
 func (sent *sentPackets) add(to roster.Index, datagrams []byte, layout Layout) {
 	sent.packets = append(sent.packets, sentPacket{to: to, datagrams: datagrams, layout: layout})
-	for sent.byteCount += len(datagrams); sent.byteCount > maxSentBytes; {
+	for sent.byteCount += cap(datagrams); sent.byteCount > maxSentBytes; {
 		sent.removeOldest()
 	}
 }
 
 func (sent *sentPackets) removeOldest() {
-	sent.byteCount -= len(sent.packets[0].datagrams)
+	sent.byteCount -= cap(sent.packets[0].datagrams)
 	sent.packets[0] = sentPacket{}
 	sent.packets = sent.packets[1:]
 }

@@ -70,6 +70,20 @@ func TestRepairRequestsAreBounded(t *testing.T) {
 	}
 }
 
+func TestBufferOfAnExpiredPacketIsReused(t *testing.T) {
+	parent := newOpener(newNetwork(t, 4, 1), 1)
+	sealCell := func() *byte {
+		datagrams, _, _ := parent.sealer.Seal(0, newPacket(cellSize))
+		return &datagrams[0]
+	}
+	expired := sealCell()
+	takeRepairs(parent, startTime)
+	takeRepairs(parent, startTime.Add(sentTimeout+1))
+	if buffers := []*byte{sealCell(), sealCell(), sealCell()}; buffers[0] == expired || buffers[1] != expired || buffers[2] == expired {
+		t.Errorf("the next packets have the buffers %v; expected %v for only the second", buffers, expired)
+	}
+}
+
 // FuzzRepairRequest plays a member that requests arbitrary fragments of a packet.
 func FuzzRepairRequest(f *testing.F) {
 	network := newNetwork(f, 4, 1)

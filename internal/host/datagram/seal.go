@@ -84,7 +84,10 @@ func (sealer *Sealer) sealFragments(to roster.Index, packet []byte, sizeField in
 // splitPacket returns the buffer of all datagrams with only their fragments set.
 func (sealer *Sealer) splitPacket(packet []byte, layout Layout) ([]byte, error) {
 	size := layout.DatagramCount() * layout.DatagramSize
-	sealer.buffer = slices.Grow(sealer.buffer[:0], size)[:size]
+	if cap(sealer.buffer) < size {
+		sealer.buffer = make([]byte, max(size, minBufferSize))
+	}
+	sealer.buffer = sealer.buffer[:size]
 	sealer.fragments = sealer.fragments[:0]
 	for datagram := range slices.Chunk(sealer.buffer, layout.DatagramSize) {
 		fragment := datagram[headerSize+lengthSize : len(datagram)-tagSize]
