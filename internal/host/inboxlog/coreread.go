@@ -34,6 +34,20 @@ type lookup struct {
 	isLogged bool
 }
 
+// latestKeys is a direct-mapped cache of the last appends. Each neighbor offers each message, and a
+// lookup in the large table of recent keys misses the processor's cache several times (journal/node-cost.md).
+type latestKeys [2048]latestKey
+
+type latestKey struct {
+	key message.Key
+	// end is the entry's position plus 1, or 0.
+	end inbox.Position
+}
+
+func (table *latestKeys) getSlot(key message.Key) *latestKey {
+	return &table[uint64(key.Short)%uint64(len(table))]
+}
+
 func (log *diskLog) startReadCaches() {
 	log.lookups.start(log, lookupCacheCapacity, lookupCacheCapacity/2, log.searchKeyFiles)
 	log.offerLookups.start(log, lookupCacheCapacity, lookupCacheCapacity/2, log.searchKeyFiles)
@@ -75,6 +89,9 @@ func (log *diskLog) FindOffered(key message.Key) (inbox.Position, bool, error) {
 }
 
 func (log *diskLog) findKey(cache *readCache[message.Key, lookup], key message.Key) (inbox.Position, bool, error) {
+	if latest := log.latestKeys.getSlot(key); latest.key == key && latest.end > 0 {
+		return latest.end - 1, true, nil
+	}
 	found, candidates := log.findRecentKey(key)
 	needsRead := false
 	for _, candidate := range candidates {

@@ -53,6 +53,7 @@ type diskLog struct {
 	lookups, offerLookups readCache[message.Key, lookup]
 	summaries             readCache[block, []indexEntry]
 	records               readCache[block, []logEntry]
+	latestKeys            latestKeys
 	waitBudget            readcache.WaitBudget
 
 	// These belong to the maintenance goroutine.
@@ -177,6 +178,7 @@ func (log *diskLog) appendEntry(entry logEntry) {
 	if fingerprint := entry.getIndexedFingerprint(); fingerprint != (message.Fingerprint{}) {
 		key := fingerprint.Key(log.salt)
 		log.recentKeys.add(key, log.getEndLocked())
+		*log.latestKeys.getSlot(key) = latestKey{key, log.getEndLocked() + 1}
 		log.lookups.Forget(key)
 		log.offerLookups.Forget(key)
 	}
@@ -278,6 +280,7 @@ func (log *diskLog) ForgetHoursBefore(hour message.Hour) {
 	defer log.mutex.Unlock()
 	if hour > log.root.FirstKeptHour {
 		log.root.FirstKeptHour, log.root.FirstIndexedHour = hour, max(log.root.FirstIndexedHour, hour)
+		log.latestKeys = latestKeys{}
 		log.urgentMaintenanceSignal.send()
 	}
 }
