@@ -29,6 +29,8 @@ const (
 	// directoryPollInterval applies for activeDuration after this node has sent a directory message. A
 	// checkpoint takes five of them in sequence, and only the few directories pay for the wake-ups.
 	directoryPollInterval = 5 * time.Millisecond
+	// maxTickDelay is how long another tick waits for one that sends cells. Gossip refills the uplink that long before it falls idle.
+	maxTickDelay = 5 * time.Millisecond
 	// maxBackdating is how much earlier than the true time input may be dated. A relay
 	// that is delayed by less can still forward its batch within the next slot.
 	maxBackdating = 200 * time.Millisecond
@@ -208,12 +210,24 @@ func (driver *driver) poll() clock.Local {
 	} else if start < driver.activeUntil {
 		interval = activePollInterval
 	}
-	dueAt := min(driver.core.NextTick(), start.Add(min(interval, maxWait)))
-	dueAt = min(dueAt, driver.clock.readTime().Add(min(driver.timers.RunDue(), interval)))
+	timerDelay := driver.timers.RunDue()
 	end := driver.clock.readTime()
+	dueAt := min(driver.mergeWakeUps(start.Add(interval), interval), start.Add(min(maxWait, time.Second)), end.Add(min(timerDelay, time.Second)))
 	driver.core.RecordBusyPeriod(end.Sub(min(cmp.Or(driver.idleUntil, start), start)))
 	driver.idleUntil = max(dueAt, end)
 	return dueAt
+}
+
+// mergeWakeUps returns when to poll, which is due at pollAt, or to tick. Each may wait a little for the next, except a tick for cells.
+func (driver *driver) mergeWakeUps(pollAt clock.Local, interval time.Duration) clock.Local {
+	tickAt := driver.core.NextTick()
+	if tickAt > pollAt.Add(interval/3) {
+		return pollAt
+	}
+	if cellsAt := driver.core.NextCellTick(); cellsAt <= tickAt.Add(maxTickDelay) {
+		return max(cellsAt, tickAt)
+	}
+	return tickAt
 }
 
 // yieldsToCells reports whether reading the links at now would probably delay cells. On a saturated host, a

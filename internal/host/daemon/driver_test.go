@@ -218,6 +218,35 @@ func TestLoopRunsItsTimersOnTime(t *testing.T) {
 	})
 }
 
+// pacingCore has a tick for cells at cellsAt, and another at nextTick.
+type pacingCore struct {
+	scriptedCore
+	cellsAt clock.Local
+}
+
+func (core *pacingCore) NextTick() clock.Local     { return min(core.nextTick, core.cellsAt) }
+func (core *pacingCore) NextCellTick() clock.Local { return core.cellsAt }
+
+func TestNearbyWakeUpsMergeWithoutDelayingCells(t *testing.T) {
+	const soon, latest = 10 * time.Millisecond, idlePollInterval + idlePollInterval/3
+	for _, test := range []struct{ tickDelay, cellDelay, expected time.Duration }{
+		{soon, soon + maxTickDelay, soon + maxTickDelay},
+		{soon, soon + maxTickDelay + 1, soon},
+		{soon + 1, soon, soon},
+		{latest, time.Hour, latest},
+		{latest + 1, time.Hour, idlePollInterval},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			local := newFakeClock()
+			start := local.readTime()
+			core := &pacingCore{scriptedCore{nextTick: start.Add(test.tickDelay)}, start.Add(test.cellDelay)}
+			if delay := newDriver(core, &recordingNetwork{}, local).poll().Sub(start); delay != test.expected {
+				t.Errorf("%+v: the next poll is after %v", test, delay)
+			}
+		})
+	}
+}
+
 // cellNetwork has one cell for every Receive.
 type cellNetwork struct{ recordingNetwork }
 
