@@ -17,8 +17,17 @@ import (
 const entryPrefix = `{"cursor":"`
 
 // DecodeEntry equals json.Unmarshal for valid JSON. It is many times faster for a
-// message in the layout that a node writes.
+// message in the layout that a node writes. It also reads the binary entries of FollowBinary.
 func DecodeEntry(data []byte) (Entry, error) {
+	data, payload, isBinary := bytes.Cut(data, []byte{0})
+	entry, err := decodeJSONEntry(data)
+	if isBinary {
+		entry.Payload = bytes.Clone(payload)
+	}
+	return entry, err
+}
+
+func decodeJSONEntry(data []byte) (Entry, error) {
 	if entry, isDecoded := decodeMessage(data); isDecoded {
 		return entry, nil
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -26,6 +27,25 @@ func TestReadEventsRefusesMalformedLines(t *testing.T) {
 	for _, stream := range []string{"data: {\n", strings.Repeat("x", 2*streamBufferSize)} {
 		if _, err := readEvents(strings.NewReader(stream), "", eventHandler{handleData: newDecodingHandler(func(Entry) error { return nil })}); err == nil {
 			t.Errorf("readEvents accepted %.20q", stream)
+		}
+	}
+}
+
+func TestReadEventsDeliversOnlyCompleteBinaryEntries(t *testing.T) {
+	const payload = "\x00\n\ndata: {}\nid: x\n\n"
+	encoded := strings.Replace(encodedMessage, "dGlw", "", 1) + "\x00" + payload
+	event := fmt.Sprintf("id: c\nbinary: %05d\n%s", len(encoded), encoded)
+	stream := strings.Repeat(event+"\n\n", 2)
+	for size := range len(stream) + 1 {
+		count := 0
+		cursor, err := readEvents(strings.NewReader(stream[:size]), "", eventHandler{isBinary: true, handleData: newDecodingHandler(func(entry Entry) error {
+			if count++; string(entry.Payload) != payload || entry.Sequence != 1 {
+				t.Errorf("read %+v; expected sequence 1 and the payload %q", entry, payload)
+			}
+			return nil
+		})})
+		if expected := (size + 2) / (len(event) + 2); err != nil || count != expected || (cursor == "c") != (count > 0) {
+			t.Errorf("read %d entries up to %q from %d bytes, with error %v; expected %d", count, cursor, size, err, expected)
 		}
 	}
 }

@@ -22,6 +22,8 @@ type entryEncoder struct {
 	secondText []byte
 	// addsFingerprints gives each message the member fingerprint.
 	addsFingerprints bool
+	// isBinary makes each message a binary entry of client.BinaryStreamType.
+	isBinary bool
 }
 
 // eventEncoder reuses a buffer that is small enough to stay in the processor's cache.
@@ -44,11 +46,27 @@ func (encoder *eventEncoder) writeEvents(writer http.ResponseWriter, entries []i
 			}
 			buffer = buffer[:0]
 		}
-		buffer = append(append(append(buffer, "id: "...), entry.Cursor...), "\ndata: "...)
-		buffer = append(encoder.appendEntry(buffer, entry), "\n\n"...)
+		buffer = append(append(buffer, "id: "...), entry.Cursor...)
+		if encoder.isBinary && entry.Gap == nil {
+			buffer = encoder.appendBinaryField(buffer, entry)
+		} else {
+			buffer = encoder.appendEntry(append(buffer, "\ndata: "...), entry)
+		}
+		buffer = append(buffer, "\n\n"...)
 	}
 	encoder.buffer = buffer
 	return writeBatch(writer, buffer) && http.NewResponseController(writer).Flush() == nil
+}
+
+// appendBinaryField writes the size with leading zeros, because it is known only afterwards.
+func (encoder *eventEncoder) appendBinaryField(buffer []byte, entry inboxlog.Entry) []byte {
+	buffer = append(buffer, "\nbinary: 00000\n"...)
+	start := len(buffer)
+	buffer = encoder.appendEntry(buffer, entry)
+	for index, size := start-2, len(buffer)-start; size > 0; index, size = index-1, size/10 {
+		buffer[index] += byte(size % 10)
+	}
+	return buffer
 }
 
 // appendListItem appends the entry at index of a JSON array. Package client relies
@@ -95,8 +113,10 @@ func (encoder *entryEncoder) appendEntry(buffer []byte, entry inboxlog.Entry) []
 	if encoder.addsFingerprints {
 		buffer = append(appendBase64(append(buffer, `,"fingerprint":"`...), query.ComputeFingerprint(entry.GetPayload())), '"')
 	}
-	buffer = appendBase64(append(buffer, `,"payload":"`...), entry.GetPayload())
-	return append(buffer, `"}`...)
+	if buffer = append(buffer, `,"payload":"`...); encoder.isBinary {
+		return append(append(buffer, "\"}\x00"...), entry.GetPayload()...)
+	}
+	return append(appendBase64(buffer, entry.GetPayload()), `"}`...)
 }
 
 // hexDigitPairs maps a byte to its two digits.

@@ -168,6 +168,9 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	// Chunked encoding would split each batch into three system calls.
 	writer.Header().Set("Transfer-Encoding", "identity")
 	encoder := eventEncoder{entryEncoder: filter.newEncoder()}
+	if encoder.isBinary = request.Header.Get("Accept") == client.BinaryStreamType; encoder.isBinary {
+		writer.Header().Set("Content-Type", client.BinaryStreamType)
+	}
 	readNextBatch := handler.batches.readBatch
 	if filter.query.IsEmpty() {
 		readNextBatch = readBatch // The cache would only keep its messages in memory.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -217,6 +218,32 @@ func TestSlowReaderStaysConnected(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 		})
+	}
+}
+
+func TestBinaryStreamHasTheEntriesOfTheTextStream(t *testing.T) {
+	fixture := newFixture(t, &fakeBackend{})
+	messages := slices.Concat(signChannel(t, 30, message.MaxPayloadSize), signChannel(t, 2, 9))
+	fixture.appendMessages(messages)
+	readStream := func(follow func(context.Context, string, func([]byte) (string, error)) error, isBinary bool) (entries []client.Entry) {
+		err := follow(t.Context(), "", func(encoded []byte) (string, error) {
+			entry, err := client.DecodeEntry(encoded)
+			if err != nil || json.Valid(encoded) == isBinary {
+				t.Errorf("with isBinary %t, got %.200q and error %v", isBinary, encoded, err)
+			}
+			if entries = append(entries, entry); len(entries) == len(messages) {
+				return "", io.EOF
+			}
+			return entry.Cursor, nil
+		})
+		if !errors.Is(err, io.EOF) {
+			t.Fatal(err)
+		}
+		return entries
+	}
+	entries := readStream(fixture.client.FollowBinary, true)
+	if checkEntries(t, entries, messages); !reflect.DeepEqual(entries, readStream(fixture.client.FollowEncoded, false)) {
+		t.Error("the two streams have different entries")
 	}
 }
 

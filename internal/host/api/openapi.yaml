@@ -261,7 +261,12 @@ paths:
       responses:
         "200":
           description: One event per entry. Its id is the cursor, and its data is the Entry as JSON. An event without data has the cursor after entries that a filter has omitted. An idle stream has a comment every 15 s. A node that cannot serve its log for now ends the stream after a comment.
-          content: {text/event-stream: {schema: {type: string}}}
+          content:
+            text/event-stream: {schema: {type: string}}
+            application/vnd.treecast.binary-stream:
+              schema:
+                type: string
+                description: 'For a request that accepts only this type. A message has "binary: SIZE" in place of its data line. SIZE bytes follow the line feed: the Entry with an empty payload, a zero byte, and the payload without base64.'
         default: {$ref: "#/components/responses/Error"}
   /v1/messages/search:
     get:

@@ -18,7 +18,7 @@ import (
 const messageKeySize = len(`"id":"`) + 2*len(message.ID{})
 
 // knownMessage is the first delivery of an ID, whose payload has been verified.
-// A later delivery whose JSON has the same bytes from the ID on is not decoded.
+// A later delivery whose encoding has the same bytes from the ID on is not decoded.
 type knownMessage struct {
 	encoded []byte
 	// messageIndex is from record.Writer.DefineMessage.
@@ -27,7 +27,7 @@ type knownMessage struct {
 
 // followLog records the peer's log from its cursor on, until ctx ends.
 func (run *runner) followLog(ctx context.Context, target *peer) {
-	err := target.Client.FollowEncoded(ctx, target.cursor, func(encoded []byte) (string, error) {
+	err := target.Client.FollowBinary(ctx, target.cursor, func(encoded []byte) (string, error) {
 		err := run.recordEntry(target, encoded)
 		return target.cursor, err
 	})
