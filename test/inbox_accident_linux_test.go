@@ -52,8 +52,8 @@ func TestInboxIgnoresTheSecondClickOnIrreversibleControls(t *testing.T) {
 	tab.pasteDraft(conversationTip)
 	fillQueue(ctx, t, desk)
 	tab.activateControl("#send")
-	tab.checkSecondClickIsIgnored(".cancel-tip")
-	tab.activateControl(".cancel-tip")
+	tab.checkSecondClickIsIgnored("#outcomes .cancel-tip")
+	tab.activateControl("#outcomes .cancel-tip")
 	tab.waitForText("#outcomes", "Cancelled.")
 	tab.activateControl("#show-keyring")
 	tab.waitForText("#keyring-note", "stores no tip")
@@ -181,7 +181,7 @@ func TestInboxKeepsTheCancelButtonAndFollowsTheLimit(t *testing.T) {
 		}
 	})
 	f.activateControl("#send")
-	f.activateControl(".cancel-tip")
+	f.activateControl("#outcomes .cancel-tip")
 	f.waitForText("#outcomes", "Cancel the later tips")
 	f.checkCount(".cancel-tip", 1)
 }
@@ -409,7 +409,7 @@ func TestInboxNamesTheCancellationThatEndedAChannel(t *testing.T) {
 	f.chooseNewChannel("story")
 	fillQueue(f.testCtx, t, f.desk)
 	f.sendText(conversationTip)
-	f.activateControl(".cancel-tip")
+	f.activateControl("#outcomes .cancel-tip")
 	f.waitForText("#outcomes", "Cancelled.")
 	f.waitForText("#channel-hint", "cancelled tip")
 }

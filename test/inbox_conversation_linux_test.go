@@ -151,7 +151,7 @@ func TestInboxCancelsAQueuedTip(t *testing.T) {
 	tab.pasteDraft(conversationTip)
 	fillQueue(ctx, t, desk)
 	tab.activateControl("#send")
-	tab.activateControl(".cancel-tip")
+	tab.activateControl("#outcomes .cancel-tip")
 	tab.waitForText("#outcomes", "Cancelled. The tip has not left this desk")
 }
 

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -78,9 +79,8 @@ func recordCells(ctx context.Context, t *testing.T, cluster *devnet.Cluster, mem
 var hexRun = regexp.MustCompile(`(?:[0-9a-fA-F]{2}){32,}`)
 
 // countOpenedCells tries every 32 bytes of a relay's files, raw and in hexadecimal, as an
-// onion key and as a member's seed. members is the roster under which cells were sealed.
-func countOpenedCells(t *testing.T, seized devnet.Node, members *roster.Roster, cells []*wire.Cell) (openedCount int) {
-	listed := members.Member(roster.Index(seized.Index)).Keys.Onion
+// onion key and as a member's seed. cells were sealed to key under members.
+func countOpenedCells(t *testing.T, seized devnet.Node, key keys.OnionPrivate, members *roster.Roster, cells []*wire.Cell) (openedCount int) {
 	candidates := map[[keys.Size]byte]bool{}
 	for _, content := range readNodeFiles(t, seized) {
 		for _, digits := range hexRun.FindAll(content, -1) {
@@ -92,7 +92,7 @@ func countOpenedCells(t *testing.T, seized devnet.Node, members *roster.Roster, 
 		}
 	}
 	for candidate := range candidates {
-		if keys.OnionPrivate(candidate).Public() != listed {
+		if !bytes.Equal(candidate[1:keys.Size-1], key[1:keys.Size-1]) { // X25519 ignores bits of the first and the last byte.
 			continue // no other key opens a header
 		}
 		codec := onion.NewCodec(members, onion.NewHeaderCipher(members, candidate))
@@ -160,7 +160,9 @@ func TestRotationErasesOldKeysLosesNoTipAndRepairsRelays(t *testing.T) {
 	// Without the operator the keys stay, and work.
 	waitForWarning(ctx, t, seized, "onion_key_overdue", true)
 	waitUntilRelaying(ctx, t, seized)
-	if count := countOpenedCells(t, seized, cluster.Roster, cells); count != len(cells) {
+	seizedSecrets, err := config.ReadMemberSecrets(seized.Config.KeyFile)
+	checkNoError(t, err)
+	if count := countOpenedCells(t, seized, seizedSecrets.Keyring.Current, cluster.Roster, cells); count != len(cells) {
 		t.Fatalf("before the rotation, the relay's files open %d of %d cells", count, len(cells))
 	}
 	// The offline relay has made no offer.
@@ -170,7 +172,7 @@ func TestRotationErasesOldKeysLosesNoTipAndRepairsRelays(t *testing.T) {
 	checkNoError(t, os.WriteFile(offline.Config.KeyFile, secrets.Format(), 0o600))
 
 	expected.sendUntilRotated(ctx, t, cluster, sender, running...)
-	if count := countOpenedCells(t, seized, cluster.Roster, cells); count != 0 {
+	if count := countOpenedCells(t, seized, seizedSecrets.Keyring.Current, cluster.Roster, cells); count != 0 {
 		t.Errorf("after the rotation, the relay's files open %d of %d cells", count, len(cells))
 	}
 

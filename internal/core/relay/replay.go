@@ -46,9 +46,11 @@ type replayHistory struct {
 }
 
 func (history *replayHistory) recordClosedBatch(closed *batch) {
+	start := len(history.untaken)
 	for id := range closed.indexByHeader {
 		history.untaken = append(history.untaken, getHeaderPrefix(id))
 	}
+	slices.Sort(history.untaken[start:]) // The order decides which of them a full history keeps after a restart.
 }
 
 func (history *replayHistory) addHeader(id onion.HeaderID) {
