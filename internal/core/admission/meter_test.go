@@ -46,6 +46,7 @@ type network struct {
 	// getBusyShare, if not nil, takes the recent rate. Only treeSuccess of the admitted tips are released.
 	getBusyShare func(rate float64) float64
 	treeSuccess  float64
+	pooledCount  int
 }
 
 func newMembers(t *testing.T, maxRate uint32) *roster.Roster {
@@ -108,7 +109,8 @@ func (n *network) runStep() (probability float64) {
 		}
 		if n.getBusyShare != nil {
 			meter.SetHostLoad(admission.HostLoad{
-				BusyShare: wire.NewShare(n.getBusyShare(meter.GetRate())), TreeSuccess: n.treeSuccess, TreeDelay: time.Duration(max(len(n.inFlight)-4, 0)) * time.Second,
+				BusyShare: wire.NewShare(n.getBusyShare(meter.GetRate())), TreeSuccess: n.treeSuccess, PooledCount: n.pooledCount,
+				TreeDelay: time.Duration(max(len(n.inFlight)-4, 0)) * time.Second,
 			})
 		}
 		meter.RecordArrivals(n.now, count, n.payloadSize, time.Duration(delay*float64(time.Second)))

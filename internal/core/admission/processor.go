@@ -14,10 +14,15 @@ const (
 	minHostShare = 1.0 / 32
 	// busyShareLag is the age of the surveyed busy share.
 	busyShareLag = 5 * time.Second
-	// In one feedback lag, the share grows by 4% at a busy share of 0.5, by 40% at 0.3, and nearly fourfold on idle hosts.
-	hostGrowthFactor = 0.6
+	// The change in one feedback lag has the square of the distance from the limit in its exponent, so it is small where a lag could make it
+	// oscillate. The share falls to a half at a busy share of 0.8 and to a sixteenth at 1. It grows by 40% at 0.3, and nearly fourfold at 0.
+	hostCutFactor, hostGrowthFactor = 2.8, 0.6
 	// minHostGrowthRate is per second.
 	minHostGrowthRate = 0.01
+	// The directories need more time than other nodes, so they fall behind first. Once the pool holds over maxUnlistedDuration
+	// of the network's tips, the limit falls toward minBusyShareLimit. No directory can cause refusals on hosts below that.
+	maxUnlistedDuration = 5 * time.Second
+	minBusyShareLimit   = 0.3
 )
 
 // HostLoad is what admission needs to know of the hosts.
@@ -27,6 +32,8 @@ type HostLoad struct {
 	// TreeSuccess is the probability that a tree reaches a leaf, and TreeDelay the time that the slot extension and the stride add to it.
 	TreeSuccess float64
 	TreeDelay   time.Duration
+	// PooledCount tips await the directories.
+	PooledCount int
 }
 
 // hostLimiter keeps the median relay's busy share at hostload.MaxBusyShare.
@@ -34,25 +41,39 @@ type hostLimiter struct {
 	HostLoad
 	// share of the submissions is admitted. laggedShare is the one that has caused the present load.
 	share, laggedShare float64
+	// laggedRate is the network's rate when the hosts had their surveyed busy share. carriedRate is the highest that they have recently carried within the limit.
+	laggedRate, carriedRate float64
 }
 
-// update cuts from laggedShare, so that no cut is repeated while its effect is still in the trees. The growth slows
-// down near the limit, so that the same lag causes little overshoot.
-func (limiter *hostLimiter) update(elapsed, feedbackLag time.Duration, busyShare float64, isLoaded bool) {
-	lagCount, idleRatio := min(elapsed.Seconds()/feedbackLag.Seconds(), 1), (1-busyShare)/(1-hostload.MaxBusyShare)
-	limiter.laggedShare += (limiter.share - limiter.laggedShare) * lagCount
-	if idleRatio < 1 && isLoaded {
-		limiter.share = max(min(limiter.share, limiter.laggedShare*math.Sqrt(max(idleRatio, minHostShare))), minHostShare)
-		return
+// update takes the relays' idle time as a multiple of the least that is permitted. It cuts from
+// laggedShare, so that no cut is repeated while its effect is still in the trees.
+func (limiter *hostLimiter) update(elapsed, feedbackLag time.Duration, idleRatio float64) {
+	lagCount, distance := min(elapsed.Seconds()/feedbackLag.Seconds(), 1), (idleRatio-1)*(idleRatio-1)
+	if limiter.laggedShare += (limiter.share - limiter.laggedShare) * lagCount; idleRatio < 1 {
+		limiter.share = max(min(limiter.share, limiter.laggedShare*math.Exp(-hostCutFactor*distance)), minHostShare)
+	} else {
+		limiter.share = min(limiter.share*math.Exp(max(hostGrowthFactor*distance*lagCount, minHostGrowthRate*elapsed.Seconds())), 1)
 	}
-	spare := max(idleRatio-1, 0)
-	limiter.share = min(limiter.share*math.Exp(max(hostGrowthFactor*spare*spare*lagCount, minHostGrowthRate*elapsed.Seconds())), 1)
 }
 
-// updateHostShare refuses nothing at a rate that cannot be the cause. Failing trees hide a part of that rate.
 func (meter *Meter) updateHostShare(elapsed time.Duration) {
-	isLoaded := meter.rate >= minLoad*meter.capacity*meter.hosts.TreeSuccess
-	meter.hosts.update(elapsed, meter.getFeedbackLag()+meter.hosts.TreeDelay+busyShareLag, meter.survey.getBusyShare(meter.hosts.BusyShare), isLoaded)
+	hosts, leastRate := &meter.hosts, minLoad*meter.capacity
+	usualPoolShare := min(maxUnlistedDuration.Seconds()*max(meter.rate, leastRate)/float64(max(hosts.PooledCount, 1)), 1)
+	limit := minBusyShareLimit + (hostload.MaxBusyShare-minBusyShareLimit)*usualPoolShare
+	idleRatio := (1 - meter.survey.getBusyShare(hosts.BusyShare)) / (1 - limit)
+	hosts.laggedRate += (meter.rate - hosts.laggedRate) * elapsed.Seconds() / busyShareLag.Seconds()
+	if idleRatio >= 1 {
+		hosts.carriedRate = max(hosts.carriedRate, hosts.laggedRate)
+	} else {
+		hosts.carriedRate = min(hosts.carriedRate, hosts.laggedRate*idleRatio)
+	}
+	// A rate below leastRate cannot be the cause. Failing trees hide a part of it.
+	if idleRatio >= 1 || meter.rate < leastRate*hosts.TreeSuccess {
+		// If cover alone keeps the hosts busy, only the rate shows that the demand has fallen.
+		nextRate := max(hosts.laggedRate*hosts.share/hosts.laggedShare, 1)
+		idleRatio = max(idleRatio, min(max(hosts.carriedRate, leastRate*hosts.TreeSuccess)/nextRate, 1/(1-hostload.MaxBusyShare)), 1)
+	}
+	hosts.update(elapsed, meter.getFeedbackLag()+hosts.TreeDelay+busyShareLag, idleRatio)
 }
 
 // SetHostLoad applies from the next update on.

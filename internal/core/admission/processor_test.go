@@ -11,7 +11,8 @@ import (
 
 // hostCurves give the busy share at a multiple of the rate that the hosts carry at hostload.MaxBusyShare.
 var hostCurves = map[string]func(load float64) float64{
-	"own hosts": func(load float64) float64 { return hostload.MaxBusyShare * load },
+	"own hosts":                   func(load float64) float64 { return hostload.MaxBusyShare * load },
+	"hosts that cover keeps busy": func(load float64) float64 { return 0.4 + 0.2*load },
 	// Real processes at 30 per core had about these values.
 	"shared hosts": func(load float64) float64 { return 1 - 1/(1.15+1.35*load*load) },
 }
@@ -30,7 +31,7 @@ func TestBusyHostsAdmitWhatTheyCarryWithoutOscillation(t *testing.T) {
 			for _, demand := range []float64{150, 400} {
 				t.Run(fmt.Sprint(name, lagSeconds, demand), func(t *testing.T) {
 					n := newHostNetwork(t, lagSeconds, curve, carriedRate)
-					if onset := n.offer(demand, 60); slices.Min(onset[:lagSeconds+8]) > 0.9*demand {
+					if onset := n.offer(demand, 30+15*lagSeconds); slices.Min(onset[:lagSeconds+8]) > 0.9*demand {
 						t.Errorf("the admitted tips by second are %.0f; expected refusals within 8 s of the first release", onset)
 					}
 					assertWithin(t, n.offer(demand, 120), 0.6*carriedRate, 1.25*carriedRate)
@@ -47,9 +48,24 @@ func TestBusyHostsAdmitWhatTheyCarryWithoutOscillation(t *testing.T) {
 func TestSaturatedHostsRefuseOnlyARateThatCanBeTheCause(t *testing.T) {
 	n := newHostNetwork(t, 3, func(float64) float64 { return 1 }, 1)
 	assertWithin(t, n.offer(15, 60), 14.99, 15.01)
+	n.offer(200, 120)
+	assertWithin(t, n.offer(10, 60)[30:], 9.99, 10.01)
 	// Trees that fail hide the rate.
 	n.treeSuccess = 0.05
 	assertWithin(t, n.offer(200, 60)[20:], 0, 1.25*maxRate/16)
+}
+
+func TestUnlistedTipsCauseRefusalsOnlyOnBusyHosts(t *testing.T) {
+	for busyShare, isRefusing := range map[float64]bool{0.28: false, 0.55: true} {
+		n := newHostNetwork(t, 3, func(float64) float64 { return busyShare }, 1)
+		assertWithin(t, n.offer(200, 30), 199.9, 200.1)
+		n.pooledCount = 10_000
+		if admitted := n.offer(200, 60); isRefusing {
+			assertWithin(t, admitted[40:], 0, 100)
+		} else {
+			assertWithin(t, admitted, 199.9, 200.1)
+		}
+	}
 }
 
 func TestLyingRelaysNeitherCauseNorPreventRefusals(t *testing.T) {

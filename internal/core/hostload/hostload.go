@@ -24,9 +24,10 @@ const (
 	// MaxBusyShare leaves a node time to catch up, and lets a host with half the speed follow if it does not relay.
 	MaxBusyShare = 0.6
 
-	// Each sampleInterval adds sampleWeight to the busy share. A longer sample adds no more, so one pause saturates no host.
-	sampleInterval = 500 * time.Millisecond
-	sampleWeight   = 0.25
+	// The busy share is the mean of sampleCount samples, which span the rounds of the longest stride of busy hosts.
+	// A sample that is longer than sampleInterval counts no more, so one pause saturates no host.
+	sampleInterval = 530 * time.Millisecond
+	sampleCount    = 6
 	// Lower values are reported as 0. They would show the little work that a tip causes on an otherwise idle host.
 	minReportedBusyShare = 0.125
 	minReportedDelay     = 10 * time.Millisecond
@@ -37,7 +38,9 @@ type Gauge struct {
 	// The open sample began at sampledAt.
 	sampledAt    clock.Local
 	busyDuration time.Duration
-	busyShare    float64
+	// samples has the closed ones, oldest first.
+	samples   [sampleCount]float64
+	busyShare float64
 	// maxDelays has the longest scheduling delay of the open sample, and of the two before it.
 	maxDelays [3]time.Duration
 }
@@ -58,12 +61,15 @@ func (gauge *Gauge) Tick(now clock.Local) {
 	}
 	// The period that contains now is recorded later, so it counts for the next sample.
 	counted := min(gauge.busyDuration, elapsed)
-	gauge.busyShare += sampleWeight * (counted.Seconds()/elapsed.Seconds() - gauge.busyShare)
-	gauge.sampledAt, gauge.busyDuration = now, min(gauge.busyDuration-counted, sampleInterval/2)
+	gauge.samples[copy(gauge.samples[:], gauge.samples[1:])], gauge.busyShare = counted.Seconds()/elapsed.Seconds(), 0
+	for _, sample := range gauge.samples {
+		gauge.busyShare += sample / sampleCount
+	}
+	gauge.sampledAt, gauge.busyDuration = now, min(gauge.busyDuration-counted, sampleInterval)
 	gauge.maxDelays = [...]time.Duration{0, gauge.maxDelays[0], gauge.maxDelays[1]}
 }
 
-// GetBusyShare returns the moving average over about 2 s.
+// GetBusyShare returns the mean of about the last 3 s.
 func (gauge *Gauge) GetBusyShare() wire.Share {
 	if gauge.busyShare < minReportedBusyShare {
 		return 0

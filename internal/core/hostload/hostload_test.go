@@ -34,6 +34,18 @@ func TestBusyShareFollowsTheLoopWithinSeconds(t *testing.T) {
 	}
 }
 
+// All nodes have the same rounds, so the survey would not average their bursts out.
+func TestBusyShareHasNoRippleAtTheLongestStride(t *testing.T) {
+	const round = 1100 * time.Millisecond
+	l := &loop{now: clock.Local(time.Hour)}
+	for index := range 30 {
+		l.run(round, 25*time.Millisecond, []float64{0.9, 0.3, 0.3}[index%3])
+		if share := l.GetBusyShare().GetFraction(); index > 3 && math.Abs(share-0.5) > 0.05 {
+			t.Errorf("round %d: the busy share is %.2f; expected 0.5", index, share)
+		}
+	}
+}
+
 func TestOnePauseSaturatesNoHost(t *testing.T) {
 	l := &loop{now: clock.Local(time.Hour)}
 	l.run(10*time.Second, 25*time.Millisecond, 0.05)
@@ -56,7 +68,7 @@ func TestSchedulingDelayIsTheLongestOfTheLastSecond(t *testing.T) {
 		if l.run(1400*time.Millisecond, 25*time.Millisecond, 0); l.GetSchedulingDelay().Duration() != expected {
 			t.Errorf("the scheduling delay is %v; expected %v", l.GetSchedulingDelay().Duration(), expected)
 		}
-		if l.run(200*time.Millisecond, 25*time.Millisecond, 0); l.GetSchedulingDelay() != 0 {
+		if l.run(300*time.Millisecond, 25*time.Millisecond, 0); l.GetSchedulingDelay() != 0 {
 			t.Errorf("the scheduling delay is still %v; expected 0", l.GetSchedulingDelay().Duration())
 		}
 	}

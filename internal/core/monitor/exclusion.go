@@ -43,7 +43,7 @@ func (monitor *Monitor) updateExclusions(now clock.Local, round uint64) {
 			record.readmitIfDue(now)
 		}
 		// A relay can lie about its port and its load, so that neither ends a review nor hides a loss.
-		if record.isPortClosed || record.isOverloaded {
+		if record.reportsFault() {
 			record.excludeWithoutTerm(0)
 		}
 		if (!record.isExcluded || !record.hasTerm) && record.hasLossAfter(now.Add(-reviewDuration)) {

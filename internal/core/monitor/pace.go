@@ -36,8 +36,12 @@ const (
 	strideRiseInterval = 7 * time.Second
 	// On idle hosts it falls by 1 after minStrideFallInterval. On busier ones that takes longer, because it may have to rise again.
 	minStrideFallInterval = 5 * time.Second
-	// A relay on a saturated host is overloaded if it has under overloadIdleRatio of the idle time that the shared busy share leaves.
-	overloadIdleRatio = 0.7
+	// A relay on a saturated host is overloaded if its busy share exceeds the shared one by overloadMargin.
+	// It stays left out for overloadDuration after that, because the exclusion itself relieves it.
+	overloadMargin   = 0.2
+	overloadDuration = 45 * time.Second
+	// preferredOverloadShare of the relays is less than the default fault bound leaves beside a fifth of droppers and a tenth offline.
+	preferredOverloadShare = 0.04
 )
 
 // strideBusyShares has the shared busy share from which the stride exceeds 1 and 2.
@@ -106,25 +110,41 @@ func (monitor *Monitor) findSharedBusyShare(now clock.Local) float64 {
 }
 
 // markOverloadedRelays selects the relays that would fall behind at the pace of the others. A liar only leaves itself out.
-func (monitor *Monitor) markOverloadedRelays(sharedBusyShare float64) {
-	threshold := wire.NewShare(max(1-overloadIdleRatio*(1-sharedBusyShare), hostload.SaturatedBusyShare))
+func (monitor *Monitor) markOverloadedRelays(now clock.Local, sharedBusyShare float64) {
+	threshold := max(sharedBusyShare+overloadMargin, hostload.SaturatedBusyShare)
 	for index := range monitor.liveness {
-		monitor.standings[index].isOverloaded = monitor.liveness[index].peakBusyShare > threshold
+		record := &monitor.standings[index]
+		if busyShare := monitor.liveness[index].delays.BusyShare; busyShare.GetFraction() > threshold && !monitor.isOffline(now, roster.Index(index)) {
+			record.overloadedBusyShare, record.overloadedAt = max(record.overloadedBusyShare, busyShare), now
+		} else if now.Sub(record.overloadedAt) > overloadDuration {
+			record.overloadedBusyShare = 0
+		}
 	}
 }
 
-// compareExclusions orders the relays for a bitmap that has no room for all. Earlier exclusions keep their entries, or the late relays
-// of an overload would displace droppers. Those that only report an overload come last, the busiest first.
-func (monitor *Monitor) compareExclusions(a, b roster.Index) int {
-	getRank := func(relay roster.Index) int64 {
-		if record := &monitor.standings[relay]; record.hasTerm {
-			return int64(record.excludedAt) - math.MaxInt64
-		} else if record.isPortClosed || record.owedPassCount > 0 {
+// sortExclusions orders the relays for a bitmap that has no room for all. The busiest overloaded ones come first, because they could not
+// keep up with the tips otherwise. Then earlier exclusions keep their entries, or the late relays of an overload would displace droppers.
+func (monitor *Monitor) sortExclusions(excluded []roster.Index) {
+	slices.SortStableFunc(excluded, func(a, b roster.Index) int {
+		return cmp.Compare(monitor.standings[b].overloadedBusyShare, monitor.standings[a].overloadedBusyShare)
+	})
+	preferredCount := int(preferredOverloadShare * float64(monitor.Roster.RelayCount()))
+	for len(excluded) > 0 && preferredCount > 0 && monitor.standings[excluded[0]].overloadedBusyShare > 0 {
+		excluded, preferredCount = excluded[1:], preferredCount-1
+	}
+	getSeniority := func(record *standing) clock.Local {
+		switch {
+		case record.hasTerm:
+			return record.excludedAt
+		case record.isPortClosed || record.owedPassCount > 0:
 			return math.MinInt64
 		}
-		return -int64(monitor.liveness[relay].peakBusyShare)
+		return clock.Never
 	}
-	return cmp.Or(monitor.standings[b].owedPassCount-monitor.standings[a].owedPassCount, cmp.Compare(getRank(a), getRank(b)))
+	slices.SortStableFunc(excluded, func(a, b roster.Index) int {
+		first, second := &monitor.standings[a], &monitor.standings[b]
+		return cmp.Or(second.owedPassCount-first.owedPassCount, cmp.Compare(getSeniority(first), getSeniority(second)))
+	})
 }
 
 // updateStride returns the stride of the next bitmap. An alert suspends the quiet stride, at which probes would take that much longer.

@@ -103,18 +103,21 @@ func TestOverloadedRelaysAreLeftOutInTheRoomThatDroppersLeave(t *testing.T) {
 	if f.runBusy(3, memberCount, 0.9, 0.9); f.countLeftOut(0, 99) != 0 {
 		t.Errorf("%d relays are left out while all are equally busy; expected 0", f.countLeftOut(0, 99))
 	}
+	if f.runBusy(3, 0, 0, 0.2); f.countLeftOut(0, 99) != 0 {
+		t.Errorf("%d relays are left out after all were equally busy; expected 0", f.countLeftOut(0, 99))
+	}
 	f.isLost = dropAtColluders
 	f.runBusy(60, 0, 0, 0.2)
-	f.runBusy(1, 25, 0.6, 0.2)
-	if f.runBusy(2, 10, 0.9, 0.2); f.countLeftOut(1, 10) != 10 || f.countLeftOut(11, 25) != 5 || f.countLeftOut(80, 99) != 20 {
-		t.Errorf("%d of the busiest relays, %d other busy ones and %d droppers are left out; expected 10, 5 and 20",
-			f.countLeftOut(1, 10), f.countLeftOut(11, 25), f.countLeftOut(80, 99))
+	f.runBusy(2, 25, 0.6, 0.2)
+	if f.runBusy(2, 10, 0.9, 0.2); f.countLeftOut(1, 10) != 10 || f.countLeftOut(0, 79) != 15 || f.countLeftOut(80, 99) != 20 {
+		t.Errorf("%d of the busiest relays, %d honest ones in all and %d droppers are left out; expected 10, 15 and 20",
+			f.countLeftOut(1, 10), f.countLeftOut(0, 79), f.countLeftOut(80, 99))
 	}
-	if f.runBusy(20, 0, 0, 0.2); f.countLeftOut(1, 10) != 10 {
-		t.Errorf("%d of the busiest relays are left out 20 s after their relief; expected 10", f.countLeftOut(1, 10))
+	if f.runBusy(35, 0, 0, 0.2); f.countLeftOut(1, 10) != 10 {
+		t.Errorf("%d of the busiest relays are left out 35 s after their relief; expected 10", f.countLeftOut(1, 10))
 	}
-	if f.runBusy(10, 0, 0, 0.2); f.countLeftOut(0, 79) != 0 {
-		t.Errorf("%d honest relays are left out 30 s after their relief; expected 0", f.countLeftOut(0, 79))
+	if f.runBusy(25, 0, 0, 0.2); f.countLeftOut(0, 79) != 0 {
+		t.Errorf("%d honest relays are left out 60 s after their relief; expected 0", f.countLeftOut(0, 79))
 	}
 }
 
@@ -137,6 +140,15 @@ func TestLateRelaysDisplaceNoDropper(t *testing.T) {
 	f.isLost = func(from, _ roster.Index) bool { return isColluder(from) || from <= 25 && f.random.IntN(4) != 0 }
 	if f.run(120); f.countLeftOut(0, 25) < 12 || f.countLeftOut(80, 99) != 20 {
 		t.Errorf("%d late relays and %d droppers are left out; expected at least 12, and 20", f.countLeftOut(0, 25), f.countLeftOut(80, 99))
+	}
+	f.reportByMember(func(member roster.Index) wire.Delays {
+		if member >= 60 && !isColluder(member) {
+			return wire.Delays{Transit: 1, BusyShare: wire.NewShare(float64(member) / 80)}
+		}
+		return wire.Delays{Transit: 1}
+	})
+	if f.run(1); f.countLeftOut(72, 79) < 4 || f.countLeftOut(80, 99) != 20 {
+		t.Errorf("%d of the busiest relays and %d droppers are left out; expected 4 and 20", f.countLeftOut(72, 79), f.countLeftOut(80, 99))
 	}
 }
 

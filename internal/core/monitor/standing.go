@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"treecast/internal/format/clock"
+	"treecast/internal/format/wire"
 )
 
 // An excluded relay receives nothing but probes, and could pass them all and drop
@@ -22,8 +23,10 @@ const (
 
 // standing is what the monitor knows of one member.
 type standing struct {
-	// Either leaves the relay out without a term.
-	isPortClosed, isOverloaded bool
+	isPortClosed bool
+	// overloadedBusyShare is the highest of a recent overload, which was last seen at overloadedAt, or 0.
+	overloadedBusyShare wire.Share
+	overloadedAt        clock.Local
 	// orderedRound is the round of its latest order.
 	orderedRound uint64
 	// debt counts the lost probes to which it was a party.
@@ -39,6 +42,11 @@ type standing struct {
 	isExcluded, hasTerm bool
 	// isListed: the last bitmap had room for this exclusion.
 	isListed bool
+}
+
+// reportsFault reports whether the relay is left out by its own account, which needs no term.
+func (record *standing) reportsFault() bool {
+	return record.isPortClosed || record.overloadedBusyShare > 0
 }
 
 // isOutOfPools reports whether the relay gets only probes. The others emit and carry
@@ -97,7 +105,7 @@ func (record *standing) hasServedTerm(now clock.Local) bool {
 
 // readmitIfDue settles the disputes for which the relay was excluded. Its debt remains.
 func (record *standing) readmitIfDue(now clock.Local) {
-	if record.isPortClosed || record.isOverloaded || record.owedPassCount > 0 || record.cause.class != anyClass || !record.hasServedTerm(now) {
+	if record.reportsFault() || record.owedPassCount > 0 || record.cause.class != anyClass || !record.hasServedTerm(now) {
 		return
 	}
 	if record.isExcluded, record.isListed = false, false; !record.hasTerm {

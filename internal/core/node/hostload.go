@@ -25,7 +25,7 @@ func (node *Node) getHostLoad() admission.HostLoad {
 	now, parameters := node.now.Network, &node.roster.Parameters
 	strideDelay := time.Duration(min(node.availability.GetStride(now), availability.MaxOverloadStride)-1) * roster.ToDuration(parameters.RoundMs)
 	return admission.HostLoad{
-		BusyShare: node.hostLoad.GetBusyShare(), TreeSuccess: node.treeSuccess,
+		BusyShare: node.hostLoad.GetBusyShare(), TreeSuccess: node.treeSuccess, PooledCount: node.inbox.CountPooled(),
 		TreeDelay: strideDelay + time.Duration(parameters.Fanout.LayerCount())*node.availability.GetSlotExtension(now),
 	}
 }

@@ -87,6 +87,7 @@ func ListNotApplied(plan *scenario.Plan, options Options) []string {
 		{"network.duplication", plan.Network.Duplication > 0},
 		{"network.slow_download_mbit", plan.Network.SlowDownloadMbit > 0},
 		{"large_network_rules", plan.HasLargeNetworkRules && plan.PeerCount < roster.MinAnonymousMemberCount},
+		{"processor", plan.Processor.Slowdown > 0},
 		{"clock.spread_ms", plan.Clock.Spread > 0},
 		{"clock.far_off_share", plan.Clock.FarOffShare > 0},
 		{"adversary.behavior", plan.Adversary.Share > 0 && options.NewAdversaryCommand == nil},

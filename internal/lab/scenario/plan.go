@@ -80,6 +80,12 @@ func (plan *Plan) GetDelay(from, to roster.Index) time.Duration {
 	return plan.Peers[from].AccessDelay + plan.Peers[to].AccessDelay
 }
 
+// GetSlowdown returns Processor.Slowdown for the host of a peer. The slow hosts are evenly spaced.
+func (plan *Plan) GetSlowdown(peer roster.Index) float64 {
+	host, share := float64(plan.Peers[peer].Host), plan.Processor.SlowHostShare
+	return plan.Processor.Slowdown * float64(1+int((host+1)*share)-int(host*share))
+}
+
 // None is the value of Submission.Channel and Submission.Next where there is none.
 const None = -1
 

@@ -120,6 +120,8 @@ func (v *validator) checkEnvironment(scenario *Scenario) {
 	for _, treeRate := range network.TreeRates {
 		checkNumber(v, "network.tree_rates", treeRate, 1, roster.MaxTreeRate)
 	}
+	checkNumber(v, "processor.slowdown", scenario.Processor.Slowdown, 0, 1000)
+	checkNumber(v, "processor.slow_host_share", scenario.Processor.SlowHostShare, 0, 1)
 	checkNumber(v, "clock.spread_ms", scenario.Clock.Spread, 0, maxMilliseconds)
 	checkNumber(v, "clock.far_off_share", scenario.Clock.FarOffShare, 0, 1)
 	checkNumber(v, "clock.far_off_s", scenario.Clock.FarOff, 0, maxSeconds)

@@ -119,6 +119,9 @@ func (peer *peer) start(state scenario.Disk) {
 		clear(peer.nat.expiryTimes) // The process has a new port.
 	}
 	peer.unreportedStep = 0
+	if !peer.isDirectory {
+		peer.processor = processor{slowdown: simulation.plan.GetSlowdown(peer.index), busyUntil: peer.now}
+	}
 	peer.isHostUp, peer.runningSince, peer.localEpoch = true, peer.now, clock.Local(epoch).Add(peer.clockOffset)
 	initial := roster.SelectInitial(peer.disk.rosters, peer.index)
 	config := node.Config{
