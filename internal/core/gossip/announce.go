@@ -108,15 +108,15 @@ func (gossip *Gossip) announceIfDue(now clock.Local, neighbor *link) {
 	if !a.hasHello {
 		return
 	}
-	if dueAt := gossip.getOfferTime(neighbor); now >= dueAt && gossip.addOffers(now, neighbor) || neighbor.isStatusDue(now) {
+	if dueAt := gossip.getOfferTime(now, neighbor); now >= dueAt && gossip.addOffers(now, neighbor) || neighbor.isStatusDue(now) {
 		gossip.announce(now, neighbor)
 	}
-	gossip.scheduleAnnounce(max(gossip.getOfferTime(neighbor), now+1))
+	gossip.scheduleAnnounce(max(gossip.getOfferTime(now, neighbor), now+1))
 }
 
 // getOfferTime returns when the link's offers justify a frame. The first offers after a deadline do
 // not await the link's turn, because the neighbor has no other way to notice a failed parent.
-func (gossip *Gossip) getOfferTime(neighbor *link) clock.Local {
+func (gossip *Gossip) getOfferTime(now clock.Local, neighbor *link) clock.Local {
 	a, dueAt := &neighbor.announcer, clock.Never
 	if !gossip.hasOffersFor(a) {
 		return dueAt
@@ -124,7 +124,7 @@ func (gossip *Gossip) getOfferTime(neighbor *link) clock.Local {
 	if len(a.repeats) > 0 {
 		dueAt = a.dueAt
 	}
-	isDeferred := neighbor.routes.received.DefersOffers && gossip.isBusy()
+	isDeferred := neighbor.routes.received.DefersOffers && !gossip.isRepairing(now)
 	addEntry := func(releasedAt clock.Local) {
 		switch deadline := releasedAt.Add(gossip.deadline); {
 		case releasedAt != 0 && isDeferred:

@@ -13,31 +13,50 @@ import (
 const (
 	// A node whose stripes work takes offers at the deadline from promptLinkCount outbound neighbors.
 	promptLinkCount = 3
-	// It takes them from all for repairDuration after it has pulled messages of minRepairedStripeCount stripes in one round.
-	minRepairedStripeCount = 3
-	repairDuration         = 10 * time.Second
+	// Nothing is deferred for repairDuration after a round in which minFailedStripeCount stripes were empty, or needed pulls.
+	minFailedStripeCount = 4
+	repairDuration       = 3 * time.Second
 	// A busy node sends a new bitmap at once on bitmapFanout links. From bitmapFloodLead before its
 	// activation on, it sends it on all that may lack it, so the other links have until then to carry it.
 	bitmapFanout    = 2
 	bitmapFloodLead = time.Second
 )
 
-// selectPromptLinks runs once per round, before the stripes' counts are reset.
-func (gossip *Gossip) selectPromptLinks(now clock.Local) {
-	repairedCount, hasAllRoutes := 0, true
-	for index := range gossip.stripes {
-		s := &gossip.stripes[index]
-		if hasAllRoutes = hasAllRoutes && s.arrival != noRoute; s.pulledCount > 0 {
-			repairedCount++
+// isRepairing reports whether the node relies on offers, and assumes that its neighbors do.
+func (gossip *Gossip) isRepairing(now clock.Local) bool { return now < gossip.repairingUntil }
+
+// startRepair has all links exchange their offers without deferral.
+func (gossip *Gossip) startRepair(now clock.Local) {
+	if !gossip.isRepairing(now) {
+		gossip.scheduleAnnounce(now)
+		for _, neighbor := range gossip.links {
+			neighbor.routes.defersOffers = false
 		}
 	}
-	if repairedCount >= minRepairedStripeCount {
-		gossip.repairedAt = now
+	gossip.repairingUntil = now.Add(repairDuration)
+}
+
+func (gossip *Gossip) countStripes(isCounted func(*stripe) bool) (count int) {
+	for index := range gossip.stripes {
+		if isCounted(&gossip.stripes[index]) {
+			count++
+		}
+	}
+	return count
+}
+
+// selectPromptLinks runs at each round's deadline, before the stripes' counts are reset. Below about 80 messages
+// in a round, a node cannot tell an empty stripe from a withheld one, and defers nothing.
+func (gossip *Gossip) selectPromptLinks(now clock.Local, hasTrees bool) {
+	isEmpty := func(s *stripe) bool { return s.pushedCount == 0 && !s.isEntryRelay }
+	if hasTrees && gossip.countStripes(isEmpty) >= minFailedStripeCount {
+		gossip.startRepair(now)
 	}
 	offers := func(l *link) bool {
 		return l.isRegular() && !l.routes.isAbsent && now.Sub(l.routes.offeredAt) < 2*keepaliveInterval
 	}
-	mayDefer, promptCount := hasAllRoutes && now.Sub(gossip.repairedAt) > repairDuration && gossip.countLinks(offers) >= promptLinkCount, 0
+	hasAllRoutes := gossip.countStripes(func(s *stripe) bool { return s.arrival == noRoute }) == 0
+	mayDefer, promptCount := hasAllRoutes && !gossip.isRepairing(now) && gossip.countLinks(offers) >= promptLinkCount, 0
 	for _, neighbor := range gossip.links {
 		if neighbor.routes.defersOffers = mayDefer; promptCount < promptLinkCount && offers(neighbor) {
 			neighbor.routes.defersOffers = false

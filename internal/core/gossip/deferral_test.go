@@ -16,10 +16,27 @@ import (
 func newBusyNetwork(t *testing.T) *network {
 	n := newStripedNetwork(t)
 	n.isChainStopped = true
-	for range 3 {
+	for range 6 {
 		n.releaseRound()
 	}
 	return n
+}
+
+// addBitmap gives holders a bitmap that all peers can verify.
+func (n *network) addBitmap(holders []*peer, findings availability.Findings) *availability.Bitmap {
+	signer := rostertest.NewNetwork(n.t, len(n.peers), func(parameters *roster.Parameters, members []roster.Member) {
+		*parameters, members[0].IsDirectory = n.members.Parameters, true
+	})
+	for _, member := range n.peers {
+		member.Availability.Epoch = chaintest.NewTerm(signer.Operator, nil, 0).Epoch
+		member.Availability.SetRoster(signer.Roster)
+	}
+	findings.Epoch = 1
+	bitmap := availability.SignBitmap(signer.Roster, signer.Keys[0].Identity, findings)
+	for _, holder := range holders {
+		holder.Availability.Add(n.now.Network, bitmap)
+	}
+	return bitmap
 }
 
 func (p *peer) countDeferringLinks() int {
@@ -74,12 +91,8 @@ func TestNodeWithoutPushesGetsOffersAtTheDeadlineAndThenFromAllLinks(t *testing.
 func TestBusyNodesDeferABitmapOnlyUntilItsFloodTime(t *testing.T) {
 	for _, hasPushes := range []bool{true, false} {
 		n, frameCount := newBusyNetwork(t), 0
-		signer := rostertest.NewNetwork(t, stripedPeerCount, func(_ *roster.Parameters, members []roster.Member) { members[0].IsDirectory = true })
-		term := chaintest.NewTerm(signer.Operator, nil, 0)
 		colluders, honest := n.peers[1:stripedPeerCount/4], n.peers[stripedPeerCount/4:]
 		for _, member := range n.peers {
-			member.Availability.Epoch = term.Epoch
-			member.Availability.SetRoster(signer.Roster)
 			member.editFrame = func(frame *wire.Frame) {
 				if slices.Contains(colluders, member) {
 					frame.Bitmap = nil
@@ -88,8 +101,7 @@ func TestBusyNodesDeferABitmapOnlyUntilItsFloodTime(t *testing.T) {
 				}
 			}
 		}
-		bitmap := availability.SignBitmap(signer.Roster, signer.Keys[0].Identity, availability.Findings{Epoch: 1, IssuedAt: n.now.Network})
-		honest[0].Availability.Add(n.now.Network, bitmap)
+		bitmap := n.addBitmap(honest[:1], availability.Findings{IssuedAt: n.now.Network})
 		if hasPushes {
 			n.releaseRound()
 		}

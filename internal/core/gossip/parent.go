@@ -61,7 +61,8 @@ func (gossip *Gossip) updateRoutes(now clock.Instant) {
 		return
 	}
 	gossip.updateLateness(now.Network)
-	gossip.selectPromptLinks(now.Local)
+	ended := gossip.FindNextRound(now.Network.Add(-gossip.getOriginDelay(gossip.FindNextRound(now.Network)) - gossip.deadline - gossip.timetable.RoundDuration()/2))
+	gossip.selectPromptLinks(now.Local, gossip.Availability.HasTrees(gossip.timetable.GetRoundStart(ended), ended))
 	for index := range gossip.stripes {
 		s := &gossip.stripes[index]
 		s.missPenalty -= s.missPenalty / missPenaltyDecayDivisor
@@ -160,7 +161,10 @@ func (gossip *Gossip) recordPush(now clock.Local, index int, origin clock.Local)
 // messages are no evidence, because a leaf can keep its own from the entry relays.
 func (gossip *Gossip) recordPull(now clock.Local, index int) {
 	s := &gossip.stripes[index]
-	if s.pulledCount++; s.pulledCount != max(s.previousCount, s.pushedCount)+1 || s.parent == nil || now.Sub(s.subscribedAt) < gossip.deadline {
+	if s.pulledCount++; s.pulledCount == 1 && gossip.countStripes(func(other *stripe) bool { return other.pulledCount > 0 }) >= minFailedStripeCount {
+		gossip.startRepair(now)
+	}
+	if s.pulledCount != max(s.previousCount, s.pushedCount)+1 || s.parent == nil || now.Sub(s.subscribedAt) < gossip.deadline {
 		return
 	}
 	gossip.Counters.Increment(counter.PushMissed)

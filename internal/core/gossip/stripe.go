@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/message"
@@ -29,7 +30,7 @@ const (
 	minStripedRelayCount = 24
 	// A round's times count from extensionFactor slot extensions after its release, because those show that all hops are slow.
 	extensionFactor = 4
-	// Nodes that share a host would then saturate it together, and delay their cells. So the entry relays also stagger
+	// Nodes that share an overloaded host would saturate it together, and delay their cells. So under the stride of an overload, the entry relays also stagger
 	// the stripes over staggerFactor extensions, up to maxStaggerPercent of the time until the next release.
 	staggerFactor     = 6
 	maxStaggerPercent = 75
@@ -71,9 +72,8 @@ type stripeState struct {
 	// isPlanned: the stripes' departures, weights and order of children are up to date.
 	isPlanned bool
 	// missedAt is when a parent last failed to push.
-	missedAt clock.Local
-	// repairedAt is the end of the latest round with pulls in minRepairedStripeCount stripes.
-	repairedAt clock.Local
+	missedAt       clock.Local
+	repairingUntil clock.Local
 	// gathered await their round's push by this entry relay. pushes and releases await the uplink.
 	gathered []gatheredMessage
 	pushes   []queuedPush
@@ -152,7 +152,11 @@ func (gossip *Gossip) getStagger(round uint64, index int) time.Duration {
 	if extension == 0 || index == 0 {
 		return 0
 	}
-	interval := time.Duration(gossip.Availability.GetStride(gossip.timetable.GetRoundStart(round))) * gossip.timetable.RoundDuration()
+	stride := gossip.Availability.GetStride(gossip.timetable.GetRoundStart(round))
+	if stride == 1 || stride > availability.MaxOverloadStride {
+		return 0
+	}
+	interval := time.Duration(stride) * gossip.timetable.RoundDuration()
 	return min(staggerFactor*extension, interval*maxStaggerPercent/100) * time.Duration(index) / time.Duration(len(gossip.stripes))
 }
 

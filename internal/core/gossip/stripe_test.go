@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"treecast/internal/core/availability"
 	"treecast/internal/core/counter"
 	"treecast/internal/core/uplink"
 	"treecast/internal/format/clock"
@@ -30,7 +31,7 @@ const (
 func newStripedNetwork(t *testing.T) *network {
 	n := newEditedNetwork(t, stripedPeerCount, func(parameters *roster.Parameters, members []roster.Member) {
 		members[dialerIndex].IsRelay, members[dialerIndex].Address = false, netip.AddrPort{}
-		parameters.StripeCount = testStripeCount
+		parameters.StripeCount, parameters.QuietSkipCount = testStripeCount, 8
 	})
 	n.run(12 * time.Second)
 	n.runUntilRelease()
@@ -281,13 +282,13 @@ func TestBusyNodeSyncsOnceForMostOfARoundAndSoonAfterALatePush(t *testing.T) {
 	}
 }
 
-func TestExtendedSlotsStaggerTheStripes(t *testing.T) {
+func TestExtendedSlotsStaggerTheStripesOfOverloadedHosts(t *testing.T) {
 	n := newStripedNetwork(t)
 	const extension = 100 * time.Millisecond
 	var pushTimes [testStripeCount]clock.Local
 	requestCount := 0
+	n.addBitmap(n.peers, availability.Findings{IssuedAt: n.now.Network.Add(-availability.ActivationDelay), Stride: 2, SlotExtension: extension})
 	for _, observed := range n.peers {
-		observed.timetable.SetExtensionSource(func(clock.Network) time.Duration { return extension })
 		observed.editFrame = func(frame *wire.Frame) {
 			requestCount += len(frame.Requests)
 			for _, pushed := range frame.Pushes {
@@ -305,6 +306,11 @@ func TestExtendedSlotsStaggerTheStripes(t *testing.T) {
 	n.assertLogEnds(n.peers, len(messages))
 	if !slices.IsSorted(pushTimes[:]) || pushTimes[testStripeCount-1].Sub(pushTimes[0]) < staggerFactor*extension*3/4 || requestCount > stripedPeerCount {
 		t.Errorf("the stripes began at %v, with %d requests", pushTimes, requestCount)
+	}
+	n.addBitmap(n.peers, availability.Findings{IssuedAt: n.now.Network.Add(-availability.ActivationDelay), SlotExtension: extension})
+	n.run(2 * time.Second)
+	if stagger := n.peers[0].getStagger(n.getNextRound(), testStripeCount); stagger != 0 {
+		t.Errorf("at a stride of 1, the stripes are staggered over %v", stagger)
 	}
 }
 
