@@ -17,6 +17,8 @@ type Reason string
 const (
 	// ReasonOffline: the desk cannot send, and Status.Warnings says why.
 	ReasonOffline Reason = "offline"
+	// ReasonUDPBlocked: the desk's network blocks UDP, without which only public tips can leave.
+	ReasonUDPBlocked Reason = "udp_blocked"
 	// ReasonPredecessor: an earlier tip of its channel, or the one that it amends, must leave first.
 	ReasonPredecessor Reason = "predecessor"
 	// ReasonDeferred: it follows an outage of the desk, and leaves at a random time. ReleaseBroadcast ends that wait.

@@ -55,6 +55,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Which single tips need a window, and who gets the next tree](linkable-tips.md)
 - [One-round trees](one-round-trees.md)
 - [Relays behind NAT](relays-behind-nat.md)
+- [Reading without UDP](reading-without-udp.md)
 - [The search for a better tree](tree-search.md)
 - [A budget for series of single tips](series-budget.md)
 - [Merging, delaying, or both](merging-or-delaying.md)

@@ -1,10 +1,13 @@
 package faults
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"treecast/client"
+	"treecast/internal/format/wire"
+	"treecast/internal/host/datagram"
 	"treecast/internal/testutil/networktest"
 )
 
@@ -144,14 +147,17 @@ var stepsOfSomeClocks = []Scenario{
 	}},
 }
 
-// startWithoutMajority lets the datagrams of desk reach only 3 relays for its first 10 s.
+// startWithoutMajority lets the datagrams of desk reach only 3 relays for its first 10 s, and no proxy reach any.
 func startWithoutMajority(desk *Node, clockOffset time.Duration) {
 	network := desk.Network
 	network.FilterPackets(Group{desk}, network.Nodes[3:], udp, "drop")
 	network.FilterPackets(network.Nodes[3:], Group{desk}, udp, "drop")
+	const udpHeaderSize = 8
+	network.AddRules(fmt.Sprintf("udp length %d drop", udpHeaderSize+datagram.Overhead+wire.ProxiedPacketSize))
 	desk.SetClockOffset(clockOffset)
 	desk.Launch()
 	time.Sleep(10 * second)
+	network.Check(!desk.GetStatus().IsReady, "%s is ready without a majority", desk.Name)
 	network.Heal()
 	desk.WaitUntilReady(setupTimeout)
 }

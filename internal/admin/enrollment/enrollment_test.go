@@ -158,7 +158,7 @@ func TestRelayTestNeedsTheTokenAndBothProtocols(t *testing.T) {
 		address,
 		responder.Token,
 	); err != nil ||
-		isEchoing(address, Secret{}, len(Secret{})) {
+		isEchoing(netip.Addr{}, address, make([]byte, len(Secret{})), len(Secret{}), echoCount) {
 		t.Errorf("the error is %v; expected an echo of the token, and of nothing else", err)
 	}
 }

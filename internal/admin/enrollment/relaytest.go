@@ -156,10 +156,10 @@ func MeasureRelay(ctx context.Context, address netip.AddrPort, token Secret) (fl
 		return 0, UploadError{Reason: fmt.Sprintf("%s did not complete the upload test; a relay needs %d Mbit/s", address, MinRelayMbitsPerSecond)}
 	case rate < MinRelayMbitsPerSecond:
 		return 0, newSlowUploadError(rate)
-	case isEchoing(address, token, datagram.MaxSize):
+	case isEchoing(netip.Addr{}, address, token[:], datagram.MaxSize, echoCount):
 		return rate, nil
-	case isEchoing(address, token, len(token)):
-		return 0, fmt.Errorf("the path to %s drops UDP datagrams of %d bytes", address, datagram.MaxSize)
+	case isEchoing(netip.Addr{}, address, token[:], len(token), echoCount):
+		return 0, errors.New(describeLargeDatagramLoss(address))
 	}
 	return 0, fmt.Errorf("%s does not answer UDP datagrams"+unreachableMarker, address)
 }
@@ -186,19 +186,20 @@ func measureUpload(connection net.Conn, token Secret, roundTrip time.Duration) (
 	return mbitsPerSecond, err
 }
 
-// isEchoing sends from a new port, for which a NAT has no mapping.
-func isEchoing(address netip.AddrPort, token Secret, size int) bool {
-	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address))
+// isEchoing sends up to count datagrams of size bytes from a new port, for which a NAT has no mapping. source may be invalid. The echo's first byte may differ.
+func isEchoing(source netip.Addr, address netip.AddrPort, prefix []byte, size, count int) bool {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0)))
 	if err != nil {
 		return false
 	}
 	defer socket.Close()
 	sent, received := make([]byte, size), make([]byte, size)
-	copy(sent, token[:])
-	for range echoCount {
+	copy(sent, prefix)
+	for range count {
 		_ = socket.SetDeadline(time.Now().Add(echoTimeout))
-		_, _ = socket.Write(sent)
-		if receivedSize, _ := socket.Read(received); bytes.Equal(received[:receivedSize], sent) {
+		_, _ = socket.WriteToUDPAddrPort(sent, address)
+		receivedSize, replier, _ := socket.ReadFromUDPAddrPort(received)
+		if replier.Addr().Unmap() == address.Addr().Unmap() && replier.Port() == address.Port() && receivedSize == size && bytes.Equal(received[1:], sent[1:]) {
 			return true
 		}
 	}

@@ -29,6 +29,7 @@ func (server *server) newJoinHandler() http.Handler {
 	for path, serve := range map[string]func(*http.Request, keys.IdentityPublic) ([]byte, error){
 		enrollment.PathJoin: server.serveJoin, enrollment.PathCheckIn: server.serveCheckIn, enrollment.PathRoster: server.serveRoster,
 		enrollment.PathOffer: server.serveOffer, enrollment.PathName: server.serveName, enrollment.PathMove: server.serveMove,
+		enrollment.PathUDPTest: server.serveUDPTest,
 	} {
 		mux.Handle("POST "+path, server.newEndpoint(enrollment.MaxMessageSize, func(_ http.ResponseWriter, request *http.Request, identity keys.IdentityPublic) ([]byte, error) {
 			return serve(request, identity)
@@ -42,7 +43,7 @@ func (server *server) newEndpoint(maxBodySize int64, serve func(http.ResponseWri
 	return http.MaxBytesHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body []byte
 		identity, err := enrollment.GetClientIdentity(request.TLS)
-		if err == nil && request.URL.Path != enrollment.PathJoin {
+		if err == nil && request.URL.Path != enrollment.PathJoin && request.URL.Path != enrollment.PathUDPTest {
 			err = server.checkMayAnswer(request.Context(), identity)
 		}
 		if err == nil {

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -65,6 +66,7 @@ type server struct {
 	certificate      atomic.Pointer[serviceCertificate]
 	relayTestPermits chan struct{}
 	exchangeRegistry registryExchange
+	echoToken        enrollment.Secret
 	// rosterFileChanges is that of daemon.Options.
 	rosterFileChanges chan struct{}
 }
@@ -85,6 +87,7 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	if err != nil {
 		return err
 	}
+	_, _ = rand.Read(server.echoToken[:]) // crypto/rand.Read never fails.
 	state := server.state.Load()
 	if state.network.IsRestored {
 		// Any change stores that mark, for which the missing lock file may be the only evidence.
@@ -135,7 +138,7 @@ func (operator *Operator) Serve(ctx context.Context, options ServeOptions) error
 	nodeErr := desk.Run(runCtx, operator.GetNodeConfigFile(), desk.AddObserver(desk.AddObserver(daemon.Options{
 		Logger: options.Logger, SendOffer: server.addDirectoryOffer, ObserveStatus: server.monitor.observeStatus,
 		RosterFileChanges: server.rosterFileChanges, RecordPortSurvey: server.health.recordPortSurvey, FetchNameCertificate: server.certifyOwnName,
-		SurveyInterval: options.SurveyInterval, NoticeLists: noticeLists,
+		SurveyInterval: options.SurveyInterval, NoticeLists: noticeLists, Echo: transport.Echo{Address: addresses.Directory, Token: server.echoToken[:]},
 	}, server.surveyDirectories), server.followSurveys))
 	if nodeErr != nil && state.newest == nil && state.network.Serial != 0 {
 		nodeErr = fmt.Errorf("%w: %w", errRosterLost, nodeErr)

@@ -40,7 +40,7 @@ func TestColludersCannotFillTheInboundLinks(t *testing.T) {
 	target.Roster = rostertest.NewNetwork(t, 1000, nil).Roster
 	var colluders, entitled []roster.Index
 	for member := roster.Index(1); member < 1000; member++ {
-		candidates := listCandidates(target.Roster, member)
+		candidates := ListCandidates(target.Roster, member)
 		if len(slices.Compact(slices.Sorted(slices.Values(candidates)))) != candidateCount || slices.Contains(candidates, member) {
 			t.Fatalf("member %d has the candidates %v", member, candidates)
 		}

@@ -34,7 +34,7 @@ func newDialer(config Config, now clock.Local) dialer {
 }
 
 func getOutboundTarget(members *roster.Roster, self roster.Index) int {
-	return min(outboundLinkTarget, len(listCandidates(members, self)))
+	return min(outboundLinkTarget, len(ListCandidates(members, self)))
 }
 
 // getQuorum returns the number of links that is more than half of the target.
@@ -94,7 +94,7 @@ func (gossip *Gossip) dialNeighbors(now clock.Local) {
 	if missingCount <= 0 {
 		return
 	}
-	candidates := listCandidates(gossip.Roster, gossip.Self)
+	candidates := ListCandidates(gossip.Roster, gossip.Self)
 	gossip.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	for _, peer := range candidates {
 		if missingCount > 0 && !d.hasDialed(peer) && !gossip.hasRegularLink(peer) {

@@ -91,7 +91,7 @@ func (gossip *Gossip) adjustSpareLinks(now clock.Local) {
 
 // dialSpareLink dials a random candidate that has no link with this node.
 func (gossip *Gossip) dialSpareLink(now clock.Local) {
-	candidates := slices.DeleteFunc(listCandidates(gossip.Roster, gossip.Self), func(peer roster.Index) bool {
+	candidates := slices.DeleteFunc(ListCandidates(gossip.Roster, gossip.Self), func(peer roster.Index) bool {
 		return gossip.dialer.hasDialed(peer) || slices.ContainsFunc(gossip.links, func(l *link) bool { return l.peer == peer })
 	})
 	if len(candidates) > 0 {

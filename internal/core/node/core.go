@@ -216,8 +216,10 @@ type Status struct {
 	PendingCount         int
 	Counters             counter.Set
 
-	// HasMajority is the result of Prober.HasMajority.
+	// HasMajority is the result of the direct prober's HasMajority.
 	HasMajority bool
+	// IsUDPBlocked: most relays answer only through proxies. The node can be ready, but sends no trees and does not relay.
+	IsUDPBlocked bool
 	// IsMajorityUnproven: recent probes do not rule out a minority partition, whether or not the node is ready.
 	// Only the operator's node repeats that proof.
 	IsMajorityUnproven bool

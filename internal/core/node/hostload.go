@@ -15,7 +15,7 @@ func (node *Node) RecordBusyPeriod(duration time.Duration) { node.hostLoad.Recor
 
 // measureHostLoad times only the timers of cells, which do not depend on the outbox.
 func (node *Node) measureHostLoad(now clock.Local) {
-	if node.clock.IsSynchronized() && node.relay.IsMixing() {
+	if node.canSendCells() && node.relay.IsMixing() {
 		node.hostLoad.RecordSchedulingDelay(now.Sub(node.relay.NextTick(node.clock.GetInstant(now))))
 	}
 	node.hostLoad.Tick(now)

@@ -21,7 +21,7 @@ var warningNATTableFull = Warning{"nat_table_full", "relays that this node has c
 // listLinkWarnings says what is wrong with this node's own connection. Liars can fake the
 // evidence of delay and loss at some nodes, so those are reported only to a relay that suffers their effects.
 func (node *Node) listLinkWarnings(status *Status) (warnings []Warning) {
-	if node.prober.AreNewFlowsLost() {
+	if node.probers.Direct.AreNewFlowsLost() {
 		warnings = append(warnings, warningNATTableFull)
 	}
 	isAvoided := status.IsStandby || status.IsRelay && status.Absence.Contains(node.self)

@@ -38,7 +38,7 @@ func (node *Node) listKeepalivePeers() (peers []roster.Index) {
 
 // isServing reports whether the monitor may list this node as online. A relay that has just started lacks the addresses of its outbound children.
 func (node *Node) isServing() bool {
-	return node.relay.IsMixing() && (node.roster.OutboundRelayCount() == 0 || node.now.Local.Sub(node.startedAt) > keepalive.MaxInterval)
+	return node.relay.IsMixing() && !node.probers.IsProxied() && (node.roster.OutboundRelayCount() == 0 || node.now.Local.Sub(node.startedAt) > keepalive.MaxInterval)
 }
 
 func (node *Node) recordReply(now clock.Local) {
@@ -50,7 +50,7 @@ func (node *Node) recordReply(now clock.Local) {
 
 // takePortChange reports whether this node should leave the stale mappings of its NAT behind.
 func (node *Node) takePortChange() bool {
-	if !node.prober.TakePortChange(node.now.Local) || node.roster.GetListenAddress(node.self).IsValid() {
+	if !node.probers.Direct.TakePortChange(node.now.Local) || node.roster.GetListenAddress(node.self).IsValid() {
 		return false
 	}
 	node.keepalives.Reset()

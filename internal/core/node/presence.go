@@ -20,7 +20,7 @@ func (node *Node) createSurveyor(config Config, newGenerator func() *csprng.Gene
 
 func (node *Node) tickPresence(now clock.Local) {
 	isClaimed := node.availability.GetNewest(node.now.Network).ClaimedOfflineShare() > 0
-	node.offlineSampler.Tick(now, node.roster, node.availability.IsDirectory(node.self), isClaimed && node.monitor == nil && node.prober.HasMajority())
+	node.offlineSampler.Tick(now, node.roster, node.availability.IsDirectory(node.self), isClaimed && node.monitor == nil && node.probers.Direct.HasMajority())
 	if node.surveyor != nil {
 		node.surveyor.Tick(now, presence.View{Roster: node.roster, Epoch: node.inbox.Chain.Epoch(), Head: node.inbox.Chain.Head()})
 	}

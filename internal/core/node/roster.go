@@ -6,6 +6,7 @@ import (
 
 	"treecast/internal/core/counter"
 	"treecast/internal/core/monitor"
+	"treecast/internal/core/probe"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/clock"
 	"treecast/internal/format/onion"
@@ -85,7 +86,7 @@ func (node *Node) activateRoster() {
 	node.isActivationUnconfirmed = node.synchronizedAt == clock.Instant{}
 	node.inbox.SetRoster(next)
 	node.sender.SetRoster(next)
-	node.prober.SetRoster(next)
+	node.probers.ForEach(func(prober *probe.Prober) { prober.SetRoster(next) })
 	node.availability.SetRoster(next)
 	node.updateMonitor()
 	node.gossip.SetRoster(next)

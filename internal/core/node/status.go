@@ -48,7 +48,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 		Time:           node.clock.GetInstant(now),
 		HasBitmap:      node.availability.GetCurrent(node.now.Network) != nil,
 		ReachableShare: node.prober.GetReachableShare(),
-		HasMajority:    node.prober.HasMajority(), IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
+		HasMajority:    node.probers.Direct.HasMajority(), IsUDPBlocked: node.isUDPBlocked(), IsMajorityUnproven: node.prober.IsMajorityUnproven(now), ProofAge: now.Sub(node.prober.GetProvenAt()),
 		HopSuccess: decodeHopSuccess(node.hopSuccess), BurstSize: node.burstSize,
 		BroadcastRate: node.meter.GetRate(), AdmissionProbability: node.meter.GetProbability() * node.meter.GetHostShare(),
 		PendingCount: node.sender.CountPending(), Delays: node.getDelays(), Counters: node.counters,
@@ -69,6 +69,7 @@ func (node *Node) GetStatus(now clock.Local) Status {
 	}
 	obstacle, hasObstacle := node.findObstacle()
 	warn(hasObstacle, obstacle.Code, obstacle.Message)
+	warn(status.IsUDPBlocked, "udp_blocked", udpBlockedReason)
 	// Only the status depends on the outbox here. What neighbors observe follows isReady.
 	isCheckingChannels := status.IsReady && node.sender.IsCheckingChannels()
 	status.IsReady = status.IsReady && !isCheckingChannels
@@ -165,6 +166,11 @@ func (status *Status) SetWallTime(wallTime clock.Local) {
 // MayBeCutOff reports whether the node shows a symptom that its connection could cause. Unlike
 // IsReady it never depends on the outbox, so other members may observe it.
 func (status *Status) MayBeCutOff() bool {
+	return status.MayLackGossip() || status.IsUDPBlocked && !slices.Contains(status.Warnings, warningRevoked)
+}
+
+// MayLackGossip is MayBeCutOff for the symptoms that keep a node from reading.
+func (status *Status) MayLackGossip() bool {
 	symptoms := []Warning{warningClockUnsynchronized, warningNoMajority, warningCatchingUp}
 	hasSymptom := slices.ContainsFunc(status.Warnings, func(warning Warning) bool { return slices.Contains(symptoms, warning) })
 	return (hasSymptom || status.OutboundLinkCount == 0) && !slices.Contains(status.Warnings, warningRevoked)

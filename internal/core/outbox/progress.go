@@ -33,11 +33,13 @@ const (
 	ReasonSending
 	// ReasonConfirmation: it has spread, and awaits its acceptance.
 	ReasonConfirmation
+	// ReasonUDPBlocked: the node reads over TCP, and the tip needs a tree.
+	ReasonUDPBlocked
 )
 
 // String returns the reason's name in the API.
 func (reason Reason) String() string {
-	return [...]string{"", "offline", "predecessor", "deferred", "retry_limit", "overload", "directories", "sending", "confirmation"}[reason]
+	return [...]string{"", "offline", "predecessor", "deferred", "retry_limit", "overload", "directories", "sending", "confirmation", "udp_blocked"}[reason]
 }
 
 // Progress describes a pending or failed tip to its submitter. None of it is stored beyond the Record.

@@ -14,6 +14,8 @@ type Conditions struct {
 	NotReadyReason string
 	// NoTreeReason is not empty if the node's trees cannot reach their first hops.
 	NoTreeReason string
+	// IsUDPBlocked is one cause of NoTreeReason.
+	IsUDPBlocked bool
 	// IsRevoked: the node will not become ready.
 	IsRevoked bool
 	// IsDiskFailing: the log cannot sync, which other members see in the node's answers to their probes.

@@ -33,7 +33,9 @@ func (t *tip) findReason() outbox.Reason {
 	switch blocking := t.findOutageObstacle(); {
 	case t.IsFinal():
 		return outbox.ReasonConfirmation
-	case !t.conditions.isAvailable(t.tickedAt), blocking == obstacleOutage && !hasSpread:
+	case t.conditions.IsUDPBlocked && !t.IsPublic && !hasSpread:
+		return outbox.ReasonUDPBlocked
+	case !t.conditions.isAvailable(t.tickedAt) && (!t.conditions.IsUDPBlocked || !t.conditions.isReady()), blocking == obstacleOutage && !hasSpread:
 		return outbox.ReasonOffline
 	case hasSpread && t.Inbox.Chain.IsFresh(t.tickedAt):
 		return outbox.ReasonConfirmation

@@ -16,6 +16,8 @@ type Forwarding struct {
 	// Tag authenticates a reply from Target to Prober, so that a gateway can only drop or delay it. The transports
 	// of those two call AddTag and HasFalseTag. In a probe it is padding.
 	Tag ForwardingTag
+	// Proxying is nil unless Prober lacks UDP. Target may then be any relay.
+	Proxying *Proxying
 }
 
 // ForwardingTag is a message authentication code.
@@ -57,14 +59,17 @@ func (packet Packet) HasFalseTag(self roster.Index, computeTag TagFunc) bool {
 }
 
 func (packet Packet) withTag(tag ForwardingTag) Packet {
-	reply := *packet.ProbeReply
-	reply.Forwarding = &Forwarding{Prober: reply.Forwarding.Prober, Target: reply.Forwarding.Target, Tag: tag}
+	reply, forwarding := *packet.ProbeReply, *packet.ProbeReply.Forwarding
+	reply.Forwarding, forwarding.Tag = &forwarding, tag
 	return Packet{ProbeReply: &reply}
 }
 
 func (forwarding *Forwarding) getSize() int {
 	if forwarding == nil {
 		return 0
+	}
+	if forwarding.Proxying != nil {
+		return forwardingSize + proxyingSize
 	}
 	return forwardingSize
 }
@@ -74,13 +79,16 @@ func appendForwarding(encoded []byte, forwarding *Forwarding) []byte {
 		return encoded
 	}
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(forwarding.Prober))
-	return append(binary.BigEndian.AppendUint32(encoded, uint32(forwarding.Target)), forwarding.Tag[:]...)
+	return appendProxying(append(binary.BigEndian.AppendUint32(encoded, uint32(forwarding.Target)), forwarding.Tag[:]...), forwarding.Proxying)
 }
 
-// parseForwarding takes no bytes or forwardingSize.
+// parseForwarding takes no bytes, forwardingSize, or that and proxyingSize.
 func parseForwarding(encoded []byte) *Forwarding {
 	if len(encoded) == 0 {
 		return nil
 	}
-	return &Forwarding{roster.Index(binary.BigEndian.Uint32(encoded)), roster.Index(binary.BigEndian.Uint32(encoded[4:])), ForwardingTag(encoded[8:])}
+	return &Forwarding{
+		Prober: roster.Index(binary.BigEndian.Uint32(encoded)), Target: roster.Index(binary.BigEndian.Uint32(encoded[4:])),
+		Tag: ForwardingTag(encoded[8:]), Proxying: parseProxying(encoded[forwardingSize:]),
+	}
 }

@@ -23,6 +23,7 @@ var (
 		{ProbeReply: &wire.ProbeReply{Epoch: 3, SyncedHeight: 1 << 40, Load: wire.NewLoadReport(1e6, 0.5, 16, true), Flood: (wire.ReportIssued | wire.ReportSaturated).WithTokenWait(1 << 42)}},
 		{Keepalive: &wire.Keepalive{}}, {Probe: &wire.Probe{Nonce: 7, Forwarding: &wire.Forwarding{Prober: 1, Target: 1 << 19}}},
 		{ProbeReply: &wire.ProbeReply{Nonce: 7, Forwarding: &wire.Forwarding{Prober: 1, Target: 2, Tag: wire.ForwardingTag{15: 3}}}},
+		{Probe: &wire.Probe{Forwarding: &wire.Forwarding{Prober: 1, Target: 2, Proxying: &wire.Proxying{Proxy: 3, Gateway: 1 << 19}}}},
 		{Release: &wire.Release{Round: 1 << 40, Message: []byte("message")}},
 		{PathOrder: &wire.PathOrder{Round: 1 << 40, Seed: [16]byte{9}, Path: []roster.Index{4, 1 << 19}}},
 	}

@@ -760,7 +760,7 @@ components:
               sequence: {type: integer, minimum: 1}
               remaining: {$ref: "#/components/schemas/Remaining"}
               has_spread: {type: boolean}
-              reason: {type: string, enum: [offline, predecessor, deferred, retry_limit, overload, directories, sending, confirmation], description: What the tip waits for.}
+              reason: {type: string, enum: [offline, udp_blocked, predecessor, deferred, retry_limit, overload, directories, sending, confirmation], description: What the tip waits for.}
               max_wait_s: {type: integer, minimum: 1, description: An upper bound on the wait for the reasons deferred and retry_limit.}
               can_cancel: {type: boolean, description: "Present if the tip has not left the desk, as far as the node knows."}
               is_encrypted: {type: boolean, description: "Present for a question or an answer, which has neither kind nor payload."}

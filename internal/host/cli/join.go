@@ -52,6 +52,10 @@ func (command *joinCommand) Run() error {
 			fmt.Printf("To prevent that, first repeat the join with the same "+
 				"invitation:\n  treecast join --relay no%s\n", command.formatFlag())
 		}
+	} else if result.UDPFault != "" {
+		fmt.Printf("This desk reads and sends public tips, but can neither send anonymously nor relay: %s.\n", result.UDPFault)
+		fmt.Printf("For those, the firewall must pass outbound UDP to any port, and its replies. "+
+			"The node notices that by itself, and relays after:\n  treecast relay%s\n", command.formatFlag())
 	} else if !result.IsOutboundRelay {
 		fmt.Printf("This desk sends and reads, but does not relay for others: %s.\n", result.NonRelayReason)
 	} else if fmt.Println(outboundRelayNotice); result.NonRelayReason != "" {

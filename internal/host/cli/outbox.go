@@ -68,6 +68,7 @@ func describeWait(entry client.OutboxEntry) string {
 	wait := time.Duration(entry.MaxWaitSeconds) * time.Second
 	text := fmt.Sprintf("%s: %s", entry.Reason, map[client.Reason]string{
 		client.ReasonOffline:      `this desk cannot send now, and "treecast status" says why`,
+		client.ReasonUDPBlocked:   "this host's network blocks UDP, which an anonymous tip needs; it leaves after UDP works",
 		client.ReasonPredecessor:  "an earlier tip must leave first",
 		client.ReasonDeferred:     fmt.Sprintf(`it leaves at a random time within %v, so that this desk's outage does not reveal its sender; see "treecast release"`, wait),
 		client.ReasonRetryLimit:   fmt.Sprintf("it has had many attempts, and gets the next within %v", wait),

@@ -210,7 +210,7 @@ func (command *BroadcastFlags) addQueueAdvice(ctx context.Context, nodeClient *c
 	defer cancel()
 	status, _ := nodeClient.GetStatus(ctx) // After an error it has no warnings.
 	if !slices.ContainsFunc(status.Warnings, func(warning client.Warning) bool {
-		return warning.Code == "no_majority" || warning.Code == "clock_unsynchronized"
+		return warning.Code == "no_majority" || warning.Code == "clock_unsynchronized" || warning.Code == client.WarningUDPBlocked
 	}) {
 		return err
 	}

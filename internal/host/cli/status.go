@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"treecast/client"
@@ -74,6 +75,9 @@ func printStatus(status client.Status) {
 	health := "not ready, and refuses broadcasts as busy"
 	if status.IsReady {
 		health = "ready"
+		if slices.ContainsFunc(status.Warnings, func(warning client.Warning) bool { return warning.Code == client.WarningUDPBlocked }) {
+			health = "ready to read and to send public tips, but not to send anonymously or to relay"
+		}
 	} else if len(status.Warnings) > 0 && status.Warnings[0].Code == "catching_up" {
 		// A node that is cut off is behind as well, but then the cause comes first.
 		health = "catching up, and refuses broadcasts as busy until it has"

@@ -50,6 +50,8 @@ type Options struct {
 	ReportMove func(context.Context)
 	// SurveyInterval is that of node.Config.
 	SurveyInterval time.Duration
+	// Echo is that of transport.Config.
+	Echo transport.Echo
 	// RecordPortSurvey is that of diagnosis.Config.
 	RecordPortSurvey func(diagnosis.PortSurvey)
 	// EditWarnings, if not nil, returns the warnings to report in place of the core's.
@@ -100,7 +102,7 @@ func runOnce(ctx context.Context, config config.Node, options Options, cancel co
 	// Binding comes before the store: it waits for a killed predecessor to exit,
 	// which also releases the lock on the data directory.
 	daemon.transport, err = transport.Listen(ctx, transport.Config{
-		Roster: member.roster, Self: member.self, Keys: member.keys, ListenAddress: config.ListenAddress,
+		Roster: member.roster, Self: member.self, Keys: member.keys, ListenAddress: config.ListenAddress, Echo: options.Echo,
 	})
 	if err != nil {
 		return err

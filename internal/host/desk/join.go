@@ -96,6 +96,8 @@ type JoinResult struct {
 	IsRejoin bool
 	// IsOutboundRelay: NonRelayReason, if there is one, says only why the desk is no public relay.
 	IsOutboundRelay bool
+	// UDPFault, if not empty, says why the desk can neither send anonymously nor relay.
+	UDPFault string
 }
 
 // GetPendingKeyFile returns the path of the key that is not in force yet.
@@ -173,11 +175,15 @@ func Join(ctx context.Context, invitation enrollment.Invitation, options JoinOpt
 	if err := options.applySettings(resolved, isRejoin); err != nil {
 		return JoinResult{}, err
 	}
+	udpFault, err := options.testUDP(ctx, invitation, member)
+	if err != nil {
+		return JoinResult{}, err
+	}
 	response, keyFile, err := options.redeemInvitation(ctx, invitation, member, resolved)
 	if err != nil {
 		return JoinResult{}, err
 	}
-	result := JoinResult{JoinResponse: response, IsRejoin: isRejoin}
+	result := JoinResult{JoinResponse: response, IsRejoin: isRejoin, UDPFault: udpFault}
 	if err := options.addOutboundRole(ctx, invitation, keyFile, &result); err != nil {
 		return JoinResult{}, err
 	}

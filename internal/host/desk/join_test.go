@@ -32,6 +32,10 @@ func TestJoinKeepsItsKeyAcrossALostAnswer(t *testing.T) {
 	checkNoError(t, err)
 	requests := make(chan enrollment.JoinRequest, 3)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == enrollment.PathUDPTest {
+			http.Error(writer, "{}", http.StatusForbidden)
+			return
+		}
 		var join enrollment.JoinRequest
 		_ = json.NewDecoder(request.Body).Decode(&join)
 		if requests <- join; len(requests) == 1 {

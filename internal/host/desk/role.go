@@ -44,6 +44,11 @@ func BecomeOutboundRelay(ctx context.Context, configFile string) error {
 	if err != nil {
 		return err
 	}
+	if fault, err := service.FindUDPFault(ctx, enrollment.Secret{}); err != nil {
+		return fmt.Errorf("cannot test UDP: %w", err)
+	} else if fault != "" {
+		return fmt.Errorf("cannot make this desk an outbound relay: %s", fault)
+	}
 	if _, err = service.RequestOutboundRole(ctx); err != nil {
 		return fmt.Errorf("cannot make this desk an outbound relay: %w", err)
 	}

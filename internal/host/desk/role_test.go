@@ -24,6 +24,10 @@ func startMockService(t *testing.T, requests chan<- enrollment.JoinRequest) enro
 	certificate, err := enrollment.NewServiceCertificate(roster.NewSigner(root, root.DeriveSigningKey(), 1), loopback)
 	checkNoError(t, err)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == enrollment.PathUDPTest {
+			http.Error(writer, "{}", http.StatusForbidden)
+			return
+		}
 		var join enrollment.JoinRequest
 		var response enrollment.JoinResponse
 		_ = json.NewDecoder(request.Body).Decode(&join)

@@ -47,7 +47,7 @@ func fetchMissingRosters(ctx context.Context, settings config.Node, getStatus fu
 	isAccepted, hasReportedRefusal := false, false
 	for delay := minFetchDelay; ctx.Err() == nil; _ = wait.Sleep(ctx, getFetchPollDelay(fetchAt)) {
 		switch status := getStatus(); {
-		case isAccepted && !status.MayBeCutOff() && !hasWarning(status, "roster_stale"):
+		case isAccepted && !status.MayLackGossip() && !hasWarning(status, "roster_stale"):
 			fetchAt, delay = time.Time{}, minFetchDelay
 		case fetchAt.IsZero():
 			fetchAt = time.Now().Add(delay + rand.N(max(delay, time.Duration(status.MemberCount)*fetchDelayPerMember)))

@@ -158,7 +158,7 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 		case err == nil || !isPresent(GetPendingKeyFile(settings)):
 			return err
 		case !isPresent(settings.KeyFile):
-			return serveWaitingAPI(ctx, settings, watcher)
+			return serveWhileWaiting(ctx, settings, watcher, options.Echo)
 		case watcher.isRefusalConfirmed.Load():
 			return err
 		case err.Error() != loggedError:
@@ -166,7 +166,7 @@ func runWithCurrentKey(ctx context.Context, settings config.Node, options daemon
 			watcher.logger.Warn("cannot run with the old key; retrying until the new one is in force", "error", err)
 		}
 		waitCtx, cancel := context.WithTimeout(ctx, retryInterval)
-		err = serveWaitingAPI(waitCtx, settings, watcher)
+		err = serveWhileWaiting(waitCtx, settings, watcher, options.Echo)
 		if cancel(); err != nil && ctx.Err() == nil {
 			return err
 		}

@@ -115,6 +115,9 @@ func (diagnoser *Diagnoser) Run(ctx context.Context) {
 	var loggedWarnings []node.Warning
 	for wait.SleepAligned(ctx, pollInterval) == nil {
 		members, status := diagnoser.GetState()
+		if cause := diagnoser.cause.Load(); cause != nil && isRepeatedByCore(cause.Warning, status) && time.Since(checkedAt) < workingInterval {
+			continue // Such a desk reads, and can stay so for years.
+		}
 		if status.MayBeCutOff() || time.Since(checkedAt) >= workingInterval {
 			checkedAt = time.Now()
 			var found *rosterCause
@@ -129,7 +132,7 @@ func (diagnoser *Diagnoser) Run(ctx context.Context) {
 		} else if diagnoser.cause.Store(nil); diagnoser.suspectsNewLoss(ctx, members) {
 			diagnoser.checkDatagramSize(ctx, members)
 		}
-		warnings := diagnoser.ListWarnings(status)
+		warnings := diagnoser.listCauses(status)
 		for _, warning := range warnings {
 			if !slices.Contains(loggedWarnings, warning) {
 				diagnoser.Logger.Warn(warning.Message, "code", warning.Code)
@@ -139,8 +142,16 @@ func (diagnoser *Diagnoser) Run(ctx context.Context) {
 	}
 }
 
-// ListWarnings returns the causes that apply to a node with this status. It may be called during Run.
+// ListWarnings returns the causes that apply to a node with this status, and that it does not name. It may be called during Run.
 func (diagnoser *Diagnoser) ListWarnings(status node.Status) []node.Warning {
+	return slices.DeleteFunc(diagnoser.listCauses(status), func(cause node.Warning) bool { return isRepeatedByCore(cause, status) })
+}
+
+func isRepeatedByCore(cause node.Warning, status node.Status) bool {
+	return cause.Code == client.WarningUDPBlocked && status.IsUDPBlocked
+}
+
+func (diagnoser *Diagnoser) listCauses(status node.Status) []node.Warning {
 	// A second copy also explains why datagrams do not arrive.
 	if diagnoser.copies.isOtherRunning() {
 		return []node.Warning{warningDuplicate}

@@ -54,7 +54,7 @@ func newLinkIdentity(config Config) (*linkIdentity, error) {
 	identity.config = &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		NextProtos:                  []string{identity.protocol, checkProtocol, operatorProtocol, portTestProtocol, archiveProtocol},
+		NextProtos:                  []string{identity.protocol, checkProtocol, operatorProtocol, portTestProtocol, archiveProtocol, proxyProtocol},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		ClientAuth:                  tls.RequireAnyClientCert,

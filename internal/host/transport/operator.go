@@ -33,6 +33,8 @@ func (transport *Transport) findCallHandler(protocol string) func(*tls.Conn) {
 		return transport.answerPortTest
 	case protocol == archiveProtocol:
 		return transport.answerArchiveCall
+	case protocol == proxyProtocol:
+		return transport.answerProxyCall
 	case protocol == operatorProtocol && transport.handleOperator != nil:
 		return func(session *tls.Conn) {
 			_ = session.SetDeadline(time.Now().Add(operatorCallTimeout))

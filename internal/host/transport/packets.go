@@ -62,6 +62,7 @@ type packetSocket struct {
 	portProbes       chan portProbe
 	portProbeAnswers sync.Map
 	returnRoutes     returnRoutes
+	echo             Echo
 }
 
 // openDatagramSocket takes over connection, unless it fails.
@@ -76,7 +77,7 @@ func openDatagramSocket(connection *net.UDPConn) (datagramReader, *datagramWrite
 }
 
 func newPacketSocket(connection *net.UDPConn, config Config, counters *counters) (*packetSocket, error) {
-	socket := &packetSocket{self: config.Self, counters: counters, portProbes: make(chan portProbe, maxPortTestCount)}
+	socket := &packetSocket{self: config.Self, counters: counters, echo: config.Echo, portProbes: make(chan portProbe, maxPortTestCount)}
 	if !isWildcard(connection) {
 		socket.localIP = connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
 	}
@@ -189,7 +190,10 @@ func (socket *packetSocket) sendRepair(repair datagram.Repair) {
 }
 
 func (socket *packetSocket) receiveDatagram(handler Handler, now time.Time, received []byte, route datagram.Route) {
-	socket.counters.add(DatagramsReceived, 1)
+	if socket.counters.add(DatagramsReceived, 1); socket.echo.convertToReply(received) {
+		socket.writeDatagrams(received, len(received), route)
+		return
+	}
 	from, encoded, err := socket.opener.Open(now, route, received)
 	if losses := socket.opener.TakeLosses(); losses != (datagram.Losses{}) {
 		socket.counters.add(PacketsDroppedIncomplete, int(losses.TimedOutCount))

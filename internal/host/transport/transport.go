@@ -42,6 +42,7 @@ type Config struct {
 	// roster port, on its roster IP if that is loopback and otherwise on all
 	// interfaces. A member that is not a relay always gets an ephemeral port.
 	ListenAddress netip.AddrPort
+	Echo          Echo
 }
 
 // Transport is a member's sockets. No method but Close and CheckRelay waits. Only GetCounts and
@@ -64,6 +65,7 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	handshakes handshakeSet
 	notes      noteTable
+	proxies    proxyTable
 	// portTestCount counts the running port tests that other members have requested.
 	portTestCount atomic.Int32
 	// newerNeighbors were dialed, and sent an unknown critical field.
@@ -86,6 +88,7 @@ func Listen(ctx context.Context, config Config) (*Transport, error) {
 		return nil, err
 	}
 	transport := &Transport{identity: identity, outcomes: make(chan handshakeOutcome, maxHandshakeCount)}
+	transport.proxies.arrivals = make(chan wire.AddressedPacket, proxyQueueCapacity)
 	self := config.Roster.Member(config.Self)
 	address := chooseListenAddress(self, config.ListenAddress)
 	connection, err := retryBind(ctx, func() (*net.UDPConn, error) {
@@ -138,6 +141,7 @@ func (transport *Transport) Receive(handler Handler) (maxWait time.Duration) {
 
 // ReceivePackets is Receive without the links.
 func (transport *Transport) ReceivePackets(handler Handler) (maxWait time.Duration) {
+	transport.receiveProxied(handler)
 	return transport.packets.receivePackets(handler)
 }
 
@@ -155,6 +159,10 @@ func (transport *Transport) SetRoster(members *roster.Roster) {
 func (transport *Transport) SendPacket(to roster.Index, packet wire.Packet) {
 	if packet.Cell != nil && packet.Cell.Layer == 1 {
 		transport.counters.add(RootCellsSent, 1)
+	}
+	if packet.UsesProxyConnection(transport.packets.self, to) {
+		transport.sendProxied(to, packet)
+		return
 	}
 	transport.packets.sendPacket(to, packet)
 }

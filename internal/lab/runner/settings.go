@@ -99,6 +99,7 @@ func ListNotApplied(plan *scenario.Plan, options Options) []string {
 		{"fault suspend", hasFault(scenario.FaultSuspend)},
 		{"fault full_disk", hasFault(scenario.FaultFullDisk)},
 		{"fault read_error", hasFault(scenario.FaultReadError)},
+		{"fault udp_block", hasFault(scenario.FaultUDPBlock)},
 		{"fault partition", hasFault(scenario.FaultPartition)},
 		{"fault stale_roster", hasFault(scenario.FaultStaleRoster)},
 		{"fault pause", hasFault(scenario.FaultPause) && !canSuspend},

@@ -129,6 +129,8 @@ func (line *timeline) addFault(fault Fault) {
 		begin.Kind, undo.Kind = EventFailReads, EventRepairReads
 	case FaultPartition:
 		begin.Kind, begin.Direction, undo.Kind = EventPartition, fault.Direction, EventHeal
+	case FaultUDPBlock:
+		begin.Kind, begin.Direction, undo.Kind, undo.Direction = EventBlockUDP, fault.Direction, EventUnblockUDP, fault.Direction
 	case FaultStaleRoster:
 		begin.Kind, undo.Kind = EventStaleRoster, EventRefreshRoster
 	}

@@ -172,7 +172,7 @@ type Event struct {
 	Kind EventKind
 	// Peers is sorted. For EventPartition and EventHeal it is the minority side.
 	Peers []roster.Index
-	// Disk applies to EventStart, Step to EventStepClock, Direction to EventPartition.
+	// Disk applies to EventStart, Step to EventStepClock, Direction to EventPartition and the blocks of UDP.
 	Disk      Disk
 	Step      time.Duration
 	Direction Direction
@@ -207,6 +207,9 @@ const (
 	// EventPartition lasts until EventHeal. Partitions never overlap.
 	EventPartition EventKind = "partition"
 	EventHeal      EventKind = "heal"
+	// EventBlockUDP lasts until an EventUnblockUDP with the same Direction.
+	EventBlockUDP   EventKind = "block_udp"
+	EventUnblockUDP EventKind = "unblock_udp"
 	// EventIssueRoster gives the peers the next roster, which has a new seed and
 	// takes effect in the first round from ActivationAt on.
 	EventIssueRoster EventKind = "issue_roster"

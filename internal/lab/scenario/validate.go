@@ -39,6 +39,7 @@ var faultKeys = map[FaultKind][]string{
 	FaultFullDisk:      {"share", "directories"},
 	FaultReadError:     {"share", "directories"},
 	FaultPartition:     {"share", "directories", "direction"},
+	FaultUDPBlock:      {"share", "direction"},
 	FaultStaleRoster:   {"share"},
 
 	FaultDirectoryReplacement: {"count"},

@@ -21,6 +21,7 @@ const (
 	eventHandshake
 	eventFrame
 	eventArchiveWrite
+	eventProxyWrite
 	eventReset
 
 	// Timers of a process. number is the peer's startCount when they were set.
@@ -28,6 +29,7 @@ const (
 	eventDialFailure   // link is the index of the dialed peer
 	eventRepairRequest // link is the index of the requesting peer
 	eventLinkAbort
+	eventProxyTimeout
 	eventOutboxWritten
 	eventRosterChunkWritten
 	eventSelfRestart

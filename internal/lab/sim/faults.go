@@ -89,6 +89,10 @@ func (peer *peer) applyPlannedEvent(number int32) {
 		peer.staleRosterCount++
 	case scenario.EventRefreshRoster:
 		peer.staleRosterCount--
+	case scenario.EventBlockUDP:
+		peer.addUDPBlocks(planned.Direction, 1)
+	case scenario.EventUnblockUDP:
+		peer.addUDPBlocks(planned.Direction, -1)
 	case scenario.EventPartition:
 		peer.recorder.BeginAbsence(peer.now, checker.AbsenceCutOff)
 	case scenario.EventHeal:
@@ -181,6 +185,7 @@ func (peer *peer) crash(isHostUp bool) {
 		}
 	}
 	peer.core, peer.tickTime, peer.isHostUp, peer.links, peer.backlogs = nil, never, isHostUp, linkTable{}, nil
+	peer.proxyConnections = nil
 	peer.isPaused, peer.isSuspended, peer.deferred, peer.deferredDatagramSize = false, false, nil, 0
 	peer.recorder.BeginAbsence(peer.now, checker.AbsenceDown)
 	peer.recorder.EndAbsence(peer.now, checker.AbsencePaused)

@@ -43,7 +43,7 @@ func (peer *peer) countIngress(arrival *event) {
 	switch frame := arrival.frame; {
 	case arrival.packet.Cell != nil:
 		totals[IngressCells] += uint64(size)
-	case arrival.kind.isDatagrams():
+	case arrival.kind.isDatagrams(), arrival.kind == eventProxyWrite:
 		totals[IngressOtherDatagrams] += uint64(size)
 	case isArchiveLink(arrival.link):
 		totals[IngressArchive] += uint64(size)

@@ -24,6 +24,7 @@ const textByWarningCode = {
   network_too_small: 'This network has too few members to hide which desk sent a tip.',
   too_few_relays: 'Too few desks of this network relay tips to hide which desk sent one. Tell the operator.',
   uptime_too_low: 'This desk is new or usually off, so the times at which it runs can reveal that it sent a tip. Keep Treecast running day and night.',
+  udp_blocked: 'This computer’s network blocks UDP. New tips still arrive, but yours cannot leave anonymously. Use another network, or have its firewall allow outbound UDP.',
   delay_too_high: 'This computer’s connection has too much delay for anonymous tips. Use another connection, or tell the operator.',
   log_unreadable: 'Treecast cannot read its stored tips, so new tips may not appear, and yours may stay pending. Run “treecast status” for the cause.',
   key_file_not_written: 'Treecast cannot write its key file, so it cannot erase old keys. Run “treecast status” for the cause.',

@@ -15,6 +15,7 @@ const formatWait = (seconds) => (seconds <= 90 ? formatCount(Math.ceil(seconds /
 
 const describeReason = ({ reason, max_wait_s: seconds }) => ({
   offline: 'This desk cannot reach the network. The tip is saved, and leaves after the connection returns.',
+  udp_blocked: 'This desk’s network blocks UDP, which an anonymous tip needs. The tip is saved, and leaves after UDP works.',
   predecessor: 'It waits for an earlier tip.',
   deferred: `It leaves at a random time within ${formatWait(seconds)}, so that this desk’s outage does not reveal you. Keep Treecast running.`,
   retry_limit: `It has had many attempts, and gets the next within ${formatWait(seconds)}.`,
