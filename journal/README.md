@@ -147,6 +147,7 @@ The [bugs](bugs/README.md) have an index of their own.
 ## Tests and reviews
 
 - [The README's test command](test-command.md)
+- [Tests that fail by chance](deterministic-tests.md)
 - [Fault tests of the checkpoints on real processes](checkpoint-fault-tests.md)
 - [Excluding relays by their disputes](disputes.md)
 - [How many nodes a real host carries](host-capacity.md)
