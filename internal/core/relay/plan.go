@@ -44,6 +44,7 @@ func (relay *Relay) schedulePlanning(round uint64) {
 func (relay *Relay) planIfDue(now clock.Instant) {
 	if relay.planAt != 0 && now.Network >= relay.planAt {
 		relay.probeChildren(now)
+		relay.deleteIdleBuckets(relay.nextEmitRound)
 		relay.planAt, relay.planned = 0, relay.planEmission(relay.nextEmitRound)
 	}
 }

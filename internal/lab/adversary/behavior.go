@@ -81,6 +81,8 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	"flood": newFlooder,
 	// Overflows the thinned layers with trees that reach the leaves.
 	"flood-deep": newDeepFlooder,
+	// Acts as flood-deep, and also sends such trees to its children in every layer.
+	"flood-relays": newRelayFlooder,
 	// count is a sum of covertMethod values (33). probability applies to dropFirst and spareSuspects, which needs the
 	// simulator, and delay_ms to revealAtDeadline. With the real cipher
 	// suite, a parent under withholdAtLeaves lacks its leaf's key, and treats cover like messages.

@@ -12,11 +12,12 @@ import (
 func TestBehaviorsAffectTreesWithAMerge(t *testing.T) {
 	t.Parallel()
 	for settings, event := range map[string]counter.Event{
-		`behavior = "flood"`:  counter.BatchFlooded,
-		`behavior = "tag"`:    counter.CellDroppedInvalid,
-		`behavior = "forge"`:  counter.CellDroppedInvalid,
-		`behavior = "replay"`: counter.CellDroppedReplay,
-		`behavior = "delay"`:  counter.CellDroppedLate,
+		`behavior = "flood"`:        counter.BatchFlooded,
+		`behavior = "flood-relays"`: counter.BatchFlooded,
+		`behavior = "tag"`:          counter.CellDroppedInvalid,
+		`behavior = "forge"`:        counter.CellDroppedInvalid,
+		`behavior = "replay"`:       counter.CellDroppedReplay,
+		`behavior = "delay"`:        counter.CellDroppedLate,
 		`flood_audits = true, corrupt_directory = true, directory_victim_share = 0.2`: counter.BatchFlooded,
 	} {
 		t.Run(settings, func(t *testing.T) {
