@@ -339,8 +339,10 @@ func (f *fixture) startDuty(layer int) (parents []roster.Index, buildCell func(d
 	for !f.Schedule.IsOnDuty(0, dutyRound, layer) {
 		dutyRound++
 	}
-	f.now = max(f.now, clock.Local(f.Schedule.GetSlot(dutyRound-3, 1).Start)) // The duty can be many epochs away.
-	f.restart()
+	if start := clock.Local(f.Schedule.GetRoundStart(dutyRound - 3)); start > f.now { // The duty can be many epochs away.
+		f.now = start
+		f.restart()
+	}
 	f.runUntil(f.Schedule.GetSlot(dutyRound, layer).Start)
 	for offset := range f.Schedule.GetPoolSize(layer - 1) {
 		if parent := f.Schedule.GetPoolMember(dutyRound, layer-1, offset); f.Schedule.HasEdge(dutyRound, layer, parent, 0) {
