@@ -16,7 +16,7 @@ The same queue was slow. In a quiet network, 50 small tips of one desk took 74 s
 | One account that other desks' tips drain | Colluders can fake those, and in a busy network a client could rebuild its queue every few rounds |
 | **That account, and a second one for queued tips that only time drains** | Chosen. The node refuses as busy, so no tip is lost, and consent overrides it |
 
-The first account replaced [a scan of the recent receipts](linkable-tips.md), which forgot a tip with its receipt. It keeps that entry's rule of one tip in 20.
+The first account replaced [a scan of the recent receipts](linkable-tips.md), which forgot a tip with its receipt. It keeps that entry's rule of one tip in 20, which [later](bugs/busy-desk-is-named.md) became one in 25.
 
 ## Split trees
 

@@ -16,5 +16,6 @@ is then right for all that are delivered, under any protocol. So P4 holds only i
 **Partial fix.** We first left this open, because only refusing a busy desk's tips keeps the 5%. The [budget for series](../series-budget.md) now does refuse them,
 unless their sender consents. That holds each desk near 5% of the tips, and leaves no margin: among 260 simulated desks, the busiest submitted 12% and sent 5.3%.
 An estimator whose guess was almost constant happened to pick that desk, and named 5.3% (4.4 to 6.4). With a second seed, no estimator exceeded 1.2%.
+That guess was luck, but one that knows the busy desk needs none. So the limit is now one tip in 25.
 
 **Test.** `TestColludersDoNotLearnTheBusiestSender` is an expected failure.

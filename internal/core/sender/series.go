@@ -15,13 +15,15 @@ import (
 // Tips without a common tag form a series if their times link them, and their evidence then adds up as in a channel. The sender keeps
 // an account of two kinds of series, and takes no tip that either cannot pay for (journal/series-budget.md):
 //
-//   - A run is tips that make up more than roster.MaxNamedShare of the network's. Naming a desk for a thinner run is right no more often
+//   - A run is tips that make up more than maxRunShare of the network's. Naming a desk for a thinner run is right no more often
 //     than that share, so each minTipDistance tips of the network end the evidence of one.
 //   - A queue is tips that find the next trees full. Their delay links them at any load, and colluders can fake a load.
 //
 // Only a refusal can keep that budget, because a tip that waited for it would show its queue by its delay.
 const (
-	minTipDistance = 1 / roster.MaxNamedShare
+	// maxRunShare leaves a fifth of roster.MaxNamedShare to the run's budget, and to the other evidence.
+	maxRunShare    = 0.8 * roster.MaxNamedShare
+	minTipDistance = 1 / maxRunShare
 	// maxUnlinkedCount tips are never a series. The budget of a single tip covers them.
 	maxUnlinkedCount = 2
 	// A spent budget is restored within seriesLifetime, whatever the network sends.

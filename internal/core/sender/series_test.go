@@ -165,14 +165,22 @@ func TestForeignTipsDoNotRestoreTheBudgetOfAQueue(t *testing.T) {
 	}
 }
 
-func TestSteadyRateIsLimitedToATwentiethOfTheTips(t *testing.T) {
+func TestSteadyRateIsLimitedToAShareOfTheTips(t *testing.T) {
 	const roundCount = 60
-	for foreignCount, expectedExtraCount := range map[int]int{0: 0, 5: roundCount / 4, 19: roundCount} {
+	for foreignCount, expectedExtraCount := range map[int]int{0: 0, 5: roundCount * 6 / 25, 24: roundCount} {
 		f := newSeriesFixture(t, false)
 		limit := int(f.Roster.GetChannelLimit())
 		if count := len(f.sendSteadily(largeTip, 1, foreignCount, roundCount)); count < min(expectedExtraCount+limit-2, roundCount) || count > expectedExtraCount+limit+2 {
 			t.Errorf("with %d foreign tips per round, %d tips were stored; expected about %d and %d more", foreignCount, count, limit, expectedExtraCount)
 		}
+	}
+}
+
+// A constant guess is right for a desk's share of the tips, so that share must leave room for the other evidence.
+func TestDeskWithOneTipInTwentyIsRefused(t *testing.T) {
+	const roundCount = 200
+	if count := len(newSeriesFixture(t, false).sendSteadily(largeTip, 1, 19, roundCount)); count > roundCount*9/10 {
+		t.Errorf("%d of %d tips were stored; expected at most 90%%", count, roundCount)
 	}
 }
 
