@@ -28,6 +28,28 @@ A sender retries unless its tip has returned by a deadline. [Stripes](stripes.md
 **A wrong guess.** The first runs held half of the tips beyond the deadline, and caused no retry. A listing prevents a retry too, and in a small network it arrives first.
 Among 50,000 desks it does not, so the scenario stops the directories.
 
+The sender also checks for its tip once more when the retry's round begins. With rounds of 1,100 ms, that moves the deadline from 2.2 to 2.9 s and delays no retry.
+A `retry_delay_ms` of 2,800 would add a round whenever the slots are extended.
+
+## Late root cells
+
+`poor-links` had named 3.6% of the retried tips (7.7), and 3.9% (8.2) in a second run. That network has so many failures that it was mostly a small sample. But it pointed to a leak in a healthier one.
+Among n online honest desks, let L be late in a round, and let s desks' worth of attempts fail anyway. Guessing a late desk for each tip of the retry's round names 1 / (s + L) of the retried tips.
+[The skips](bugs/rare-retries-are-named.md) were sized for what first hops can destroy, which gave s = 6 to 8 up to 1,000 desks and 18 among 50,000. One desk with a poor link per round is usual.
+
+| Option | Verdict |
+|---|---|
+| A desk that has measured late rounds spreads its retries, or sends two trees | It cannot measure one late round in 700, and spreading fails if colluders know the time of submission |
+| Spread every retry over 4 rounds | Every retry takes 1.6 s longer, with the same weakness |
+| Skip only while a monitor sees late desks | Colluders can make one desk late by sending it traffic, and a corrupt monitor would report none |
+| **s = 24 at every size** | Chosen. It bounds one guess per round to 4% whatever the cause, and replaces the model of aimed drops and the separate share for split trees |
+
+In `late-rounds.toml`, 260 peers have 1.3 late desks per round. With seed 551000, **5.4% of 392 retried tips were named (8.1), and afterwards 1.8% of 1,049 (2.8).**
+As before, that lowers no sender's risk of being guessed. It lowers the colluders' certainty.
+
+**The price** is the skipped share: 14% instead of 3.2% among 250 desks, 3.4% instead of 1.1% among 1,000, and 0.07% instead of 0.05% among 50,000. The p99 is now a retry up to 3,400 desks instead of 1,100.
+The leak budget credits at most 1% of skips, because all of them would have permitted a seventh tip and larger bursts among 250 desks.
+
 ## The times of pushes
 
 `retry_deadline` lost evidence on a control whose deadline fell among the pushes: -0.10 nats per tip. It gives a desk that no colluder heard the mean of those that one did, and with stripes only

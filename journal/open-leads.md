@@ -59,9 +59,6 @@ and the commits after 5d0b40e9. Those commits, 492926c1 and 92846ea4 have had [a
 
 ## From the runs with stripes
 
-- If all colluding parents promise a stripe and drop it, the last of 10,000 desks got a tip 2.4 s after its release. That exceeds `retry_delay_ms`, so such a sender may retry a delivered tip, and colluders
-  that chose whom to delay could see that. No estimator tries it. A delay of 2,600 ms would cover it, and add a round to every retry.
-- The retried tips of `anonymity/poor-links.toml` were named 3.6% of the time, with an upper end of 7.7%.
 - A tree with a tip was timed 12 ± 4 µs shorter than cover in 5,900 samples, before the driver's last change. One run after it found no difference.
 - One run of `overload-with-churn-1000.toml` delivered 7 tips late to desks that had returned, which breaks P1. It has no expected failure.
 - `one-machine-dropping.toml` reported 3 and 5 gaps in two runs with a retention of 24 MiB, whose verdicts were not kept.

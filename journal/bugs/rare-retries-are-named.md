@@ -27,6 +27,8 @@ That needs about 3,000 retried tips, or 400,000 in all. The p99 of that run was 
 
 With [12 or 14 root cells](../tree-search.md), the skips are 1.1% among 1,000 desks and 0.5% among 3,000.
 
+That share covered only the failures that first hops cause. [One rule for every cause](../causes-of-retries.md#late-root-cells) has replaced it.
+
 **What this does not do.** It lowers no sender's risk of being guessed, which stays K. It removes the colluders' certainty: a late tip
 used to name its sender for sure, and now does so once in 50 times. Colluders that know the busy desks can raise K by aiming at them, which the share does not cover.
 

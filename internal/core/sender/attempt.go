@@ -24,16 +24,16 @@ func (sender *Sender) TakeAttempt(offer relay.Offer) relay.Content {
 		return relay.Content{}
 	}
 	budget := sender.Roster.GetChannelBudget()
-	carriers, skipShare := []*tip{first}, budget.SkipShare
+	carriers := []*tip{first}
 	isLastLane := offer.Lane == sender.Roster.GetTreeRate(sender.Self)-1
 	if isLastLane && first.isOneShot() && first.burstCount == 1 && sender.Roster.Parameters.CanSplitTrees() {
 		if second := sender.startDueBurst(draw, func(e *tip) bool { return e.isOneShot() && e.burstCount == 0 }); second != nil {
-			carriers, skipShare = append(carriers, second), budget.SplitSkipShare
+			carriers = append(carriers, second)
 		}
 	}
 	carriers = slices.DeleteFunc(carriers, func(sent *tip) bool {
 		sent.advanceBurst(offer)
-		return sent.drawSkip(skipShare)
+		return sent.drawSkip(budget.SkipShare)
 	})
 	var content relay.Content
 	for index, sent := range carriers {
@@ -113,7 +113,11 @@ func (sender *Sender) startDueBurst(draw float64, isFit func(*tip) bool) *tip {
 	return started
 }
 
+// prepareDueBurst cancels the retry of a tip that has returned since the decision. A needless one shows that its sender got it late.
 func (t *tip) prepareDueBurst(draw float64) bool {
+	if t.phase == phaseDue && t.burstCount > 0 && t.hasReturned() {
+		t.phase = phaseReturned
+	}
 	return !t.IsPublic && t.isSendable() && t.isBurstAdmitted(draw) && t.prepareToken()
 }
 

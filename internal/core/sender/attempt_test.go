@@ -146,6 +146,19 @@ func TestSlowedRetryDoesNotBlockALaterBroadcast(t *testing.T) {
 	f.assertAttempts(later, 21)
 }
 
+func TestReturnBetweenTheDecisionAndTheTreeCancelsTheRetry(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit("")
+	f.runUntil(decisionRound - 1)
+	f.round++
+	f.Inbox.Tick(f.getTime(), true)
+	f.Tick(f.getTime())
+	f.receive(sent)
+	if content := f.TakeAttempt(f.buildOffer()); content.Message != nil {
+		t.Error("the tree carries the tip; expected cover")
+	}
+}
+
 func TestBacklogPostponesARetry(t *testing.T) {
 	f := newFixture(t)
 	sent := f.submit("")

@@ -98,10 +98,14 @@ func (t *tip) awaitsImport() bool {
 	return t.burstCount == 0 && !t.Renewal.IsUnsent && (followed.Epoch() == nil || followed.Head().Import.IsOpen)
 }
 
+func (t *tip) hasReturned() bool {
+	return t.Search.Result == outbox.SearchListed || t.Inbox.IsPooled(t.Receipt.ID)
+}
+
 // observeReturn moves pending to phaseReturned or phaseDropped if the inbox or the chain shows that.
 func (sender *Sender) observeReturn(pending *tip) error {
 	switch {
-	case pending.Search.Result == outbox.SearchListed, sender.Inbox.IsPooled(pending.Receipt.ID):
+	case pending.hasReturned():
 		pending.phase = phaseReturned
 	case pending.phase == phaseReturned, pending.rejection.reason != 0:
 		pending.phase = phaseDropped

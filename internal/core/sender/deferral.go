@@ -26,6 +26,8 @@ const (
 	// maxReturnPosterior is about how often colluders are right if they accuse a desk because it has just returned.
 	maxReturnPosterior = 0.02
 	maxHold            = time.Hour
+	// maxRecoveredShare of the retried tips are named by guessing a desk whose link has just recovered.
+	maxRecoveredShare = 0.01
 	// maxDetectionDelay is for how long a link can lose or delay all cells before the node's probes show that.
 	maxDetectionDelay = 6 * time.Second
 )
@@ -171,7 +173,7 @@ func (sender *Sender) drawDeferrals(now clock.Instant, outage endedOutage) {
 // computeLinkSpread returns J after an outage of the link. Guessing a desk that has just recovered names at most the share
 // T / (N * J) of all tips through those that it has kept back for the time T, however often links fail. So J is at least:
 //   - half of T, which makes the desk at most three times as likely as another;
-//   - what keeps the guess within half of roster.MaxNamedShare of the retried tips. Only those of maxDetectionDelay lose an attempt, and the skipped ones hide them;
+//   - what keeps the guess within maxRecoveredShare of the retried tips. Only those of maxDetectionDelay lose an attempt, and the skipped ones hide them;
 //   - what limits the evidence against a channel or a conversation to roster.SlowUptimeBits.
 func (t *tip) computeLinkSpread(outageDuration time.Duration) time.Duration {
 	maxLikelihoodRatio := 3.0
@@ -180,7 +182,7 @@ func (t *tip) computeLinkSpread(outageDuration time.Duration) time.Duration {
 	}
 	spread := float64(outageDuration+maxDetectionDelay) / (maxLikelihoodRatio - 1)
 	skippedCount := t.Roster.GetChannelBudget().SkipShare * float64(t.Roster.GetAnonymitySetSize())
-	return time.Duration(max(spread, float64(maxDetectionDelay)*(2/roster.MaxNamedShare-1)/max(skippedCount, 1)))
+	return time.Duration(max(spread, float64(maxDetectionDelay)*(1/maxRecoveredShare-1)/max(skippedCount, 1)))
 }
 
 // listRunningDeferrals returns the latest deferral that each broadcast has or awaits. A further outage leaves that in

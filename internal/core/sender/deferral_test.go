@@ -115,7 +115,7 @@ func TestReleaseAfterAnOutageOfTheLinkIsSpreadInProportionToIt(t *testing.T) {
 func TestShortOutageOfTheLinkDefersLongerIfFewTipsAreRetried(t *testing.T) {
 	const detectionRounds = 6
 	f := newRenewingFixture(t)
-	checkUniformDelays(t, "partition", f.sampleDeferrals(outbox.Submission{Payload: tip}, outages["partition"], 5), detectionRounds*(2/roster.MaxNamedShare-1))
+	checkUniformDelays(t, "partition", f.sampleDeferrals(outbox.Submission{Payload: tip}, outages["partition"], 5), detectionRounds*99)
 }
 
 func TestLongOutageOfTheLinkDefersNoLongerThanARestart(t *testing.T) {

@@ -24,6 +24,7 @@ func TestBurstOfFiftySubmissionsIsStoredAndSentInOrder(t *testing.T) {
 
 func TestOnlyBroadcastsOfOneChannelShareAWindow(t *testing.T) {
 	f := newMergingFixture(t)
+	f.Roster.GetChannelBudget().SkipShare = 0
 	for _, queued := range []struct {
 		channel string
 		size    int

@@ -32,7 +32,7 @@ func (f *fixture) receiveForeignTips(count int) {
 func newSeriesFixture(t *testing.T, isLoaded bool) *fixture {
 	f, conditions := newMeteredFixture(t, 1000, 1000), ready
 	budget := f.Roster.GetChannelBudget()
-	budget.SkipShare, budget.SplitSkipShare, conditions.IsLoaded = 0, 0, isLoaded
+	budget.SkipShare, conditions.IsLoaded = 0, isLoaded
 	f.SetConditions(conditions)
 	return f
 }
@@ -114,7 +114,7 @@ func TestOnlyFirstAttemptsOfSingleTipsSplitATree(t *testing.T) {
 
 func TestSkipOfOneBodyLeavesTheOtherAWholeTree(t *testing.T) {
 	f, countsByBodies := newSeriesFixture(t, true), [3]int{}
-	f.Roster.GetChannelBudget().SplitSkipShare = 0.5
+	f.Roster.GetChannelBudget().SkipShare = 0.5
 	for range 30 {
 		f.submitMany(outbox.Submission{Payload: tip, AcceptsExposure: true}, 2)
 		content, bodyCount := f.offerTree(), 0

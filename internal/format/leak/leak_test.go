@@ -91,17 +91,8 @@ func TestRareRetriesKeepThePromiseOnlyWithSkips(t *testing.T) {
 		}
 		return retried.computeNamedShare(network.DeskCount * network.OnlineShare)
 	}
-	if unprotected, protected := computeNamedShare(0.002), computeNamedShare(ComputeSkipShare(tree, network)); unprotected <= 0.05 || protected > 0.05 {
+	if unprotected, protected := computeNamedShare(0.002), computeNamedShare(ComputeSkipShare(network)); unprotected <= 0.05 || protected > 0.05 {
 		t.Errorf("%.3f of the retried tips are named if 0.2%% fail anyway, and %.3f with skips; expected only the former above 0.05", unprotected, protected)
-	}
-}
-
-// With one copy in one root cell, colluders can make a tree fail whenever any suspect's first hop colludes.
-func TestAimedFailuresOfASinglePath(t *testing.T) {
-	tree := Tree{RootCellCount: 1, MinCopyCount: 1, MaxCopyCount: 1, Layers: []Layer{{Width: 1}}}
-	network := Network{DeskCount: 4, HonestShare: 0.75, OnlineShare: 0.75, ColluderShare: 0.25, EligibleShare: 1}
-	if actual, expected := computeAimedFailureShare(tree, network), (1-0.75*0.75*0.75)/3; math.Abs(actual-expected) > 1e-9 {
-		t.Errorf("the share is %v; expected %v", actual, expected)
 	}
 }
 

@@ -159,7 +159,7 @@ func TestBudgetIsFiniteForEveryMixOfRelays(t *testing.T) {
 				budget := parameters.NewChannelBudget(roster.MinAnonymousMemberCount, roster.RelayMix{Public: public, Outbound: outboundShare * (1 - public)})
 				for eligibleShare := 0.5; eligibleShare < 1; eligibleShare += 0.1 {
 					cost := budget.GetCost(eligibleShare, 0.001)
-					if sum := budget.Bits + budget.SplitCostFactor + cost.FirstBits + cost.RetryBits + cost.ArrivalBits + cost.MeanBits; !(sum > 0 && sum < math.MaxFloat32) || !(budget.SplitSkipShare < 1) {
+					if sum := budget.Bits + budget.SplitCostFactor + cost.FirstBits + cost.RetryBits + cost.ArrivalBits + cost.MeanBits; !(sum > 0 && sum < math.MaxFloat32) || !(budget.SkipShare < 1) {
 						t.Errorf("with %.1f of the relays eligible, the cost is %+v in the budget %+v; expected finite numbers", eligibleShare, cost, budget)
 					}
 				}

@@ -36,10 +36,10 @@ type ChannelBudget struct {
 	PromisedCost Cost
 	// HasTooFewRelays: even a single tip may exceed MaxNamedShare, but it would not if all members relayed. HasWeakTrees: it would even then.
 	HasTooFewRelays, HasWeakTrees bool
-	// SkipShare of the first attempts are sent as cover, so that a retry does not show that first hops caused it.
+	// SkipShare of the first attempts are sent as cover, so that no failure that colluders know of explains a retry.
 	SkipShare float64
-	// SplitSkipShare is SkipShare for each body of a split tree, which costs SplitCostFactor times as much as a whole tree.
-	SplitSkipShare, SplitCostFactor float64
+	// Each body of a split tree costs SplitCostFactor times as much as a whole tree.
+	SplitCostFactor float64
 
 	// costs and burstLimits are indexed by the steps below PromisedEligibleShare.
 	costs       [eligibleShareCount]Cost
@@ -87,12 +87,11 @@ func (parameters Parameters) NewChannelBudget(memberCount int, shares RelayMix) 
 	created.PromisedCost = created.costs[0]
 	firstHopNetwork := ListLeakNetworks(memberCount, shares, PromisedEligibleShare)[0]
 	if parameters.HasDecoys() {
-		created.SkipShare = leak.ComputeSkipShare(tree, firstHopNetwork)
+		created.SkipShare = leak.ComputeSkipShare(firstHopNetwork)
 	}
 	if created.SplitCostFactor = 1; parameters.CanSplitTrees() {
 		split := tree
 		split.MaxCopyCount = parameters.GetMaxSplitCopyCount()
-		created.SplitSkipShare = leak.ComputeSkipShare(split, firstHopNetwork)
 		splitLimit := FindLeakLimit(split, ListLeakNetworks(memberCount, shares, PromisedEligibleShare), MaxNamedShare)
 		created.SplitCostFactor = splitMargin * max(promised.TipCount/splitLimit.TipCount, 1)
 	}

@@ -31,7 +31,7 @@ var behaviors = map[string]func(colluder *Colluder) Behavior{
 	// delay_ms (0: drops them).
 	"bad-parent": newBadParent,
 	// Keeps one message at a time from each of its children among the share probability of the peers, for up to delay_ms
-	// (retry_delay_ms and half a round).
+	// (retry_delay_ms and a round).
 	"stalling-parent": newStallingParent,
 	// Forwards cells but serves nothing, and claims to have synced everything. It sends count requests per offer (0:
 	// one copy in all).

@@ -69,7 +69,8 @@ func (queue *revealQueue) holdContent(now clock.Local, round uint64, encoded []b
 	}
 	timetable.SetExtensionSource(func(clock.Network) time.Duration { return status.SlotExtension })
 	lead := cmp.Or(queue.colluder.Adversary.Settings.Delay.Duration(), defaultRevealLead)
-	showAt := status.Time.ToLocal(timetable.GetRetryStart(round).Add(roster.ToDuration(members.Parameters.RetryDelayMs) - lead))
+	retryRound := timetable.GetRound(timetable.GetRetryStart(round).Add(roster.ToDuration(members.Parameters.RetryDelayMs)-1)) + 1
+	showAt := status.Time.ToLocal(timetable.GetRoundStart(retryRound).Add(-lead))
 	queue.held = append(queue.held, heldMessage{content, showAt})
 }
 

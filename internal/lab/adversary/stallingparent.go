@@ -39,7 +39,7 @@ type stalledChild struct {
 
 func newStallingParent(colluder *Colluder) Behavior {
 	parameters := colluder.Node.Roster.Parameters
-	maxStall := cmp.Or(colluder.Adversary.Settings.Delay.Duration(), roster.ToDuration(parameters.RetryDelayMs)+roster.ToDuration(parameters.RoundMs)/2)
+	maxStall := cmp.Or(colluder.Adversary.Settings.Delay.Duration(), roster.ToDuration(parameters.RetryDelayMs)+roster.ToDuration(parameters.RoundMs))
 	return &stallingParent{colluder: colluder, maxStall: maxStall, children: map[roster.Index]*stalledChild{}}
 }
 

@@ -68,7 +68,7 @@ const (
 func newLatencyModel(design Design, traffic Traffic, adversaryDrops bool) latencyModel {
 	skipShare := 0.0
 	if design.Parameters.MergeLayer != 0 {
-		skipShare = leak.ComputeSkipShare(design.getLeakTree(), roster.NewLeakNetwork(design.Network.PeerCount, design.Network.getRelayShare(), roster.PromisedEligibleShare))
+		skipShare = leak.ComputeSkipShare(roster.NewLeakNetwork(design.Network.PeerCount, design.Network.getRelayShare(), roster.PromisedEligibleShare))
 	}
 	if adversaryDrops && traffic != TrafficConversation {
 		design = design.settle()

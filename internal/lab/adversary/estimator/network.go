@@ -59,9 +59,11 @@ func (view *network) newSchedule(round uint64) *schedule.Schedule {
 	return schedule.New(view.GetRoster(round))
 }
 
-// getRetryDeadline returns the earliest time at which a sender decides on a retry of its attempt in round.
+// getRetryDeadline returns the earliest time at which a sender commits to a retry of its attempt in round, which is just before that retry's round.
 func (view *network) getRetryDeadline(round uint64) clock.Network {
-	return view.GetRetryStart(round).Add(roster.ToDuration(view.Roster.Parameters.RetryDelayMs) - deadlineToleranceMs*time.Millisecond)
+	const tolerance = deadlineToleranceMs * time.Millisecond
+	dueAt := view.GetRetryStart(round).Add(roster.ToDuration(view.Roster.Parameters.RetryDelayMs) - tolerance)
+	return view.GetRoundStart(view.GetRound(dueAt-1) + 1).Add(-tolerance)
 }
 
 // getCopyWidth returns the number of relays in layer under one root copy.
