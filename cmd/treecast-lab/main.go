@@ -23,15 +23,16 @@ const (
 // commands lists the subcommands. Each has a Run method, which may take a
 // context.Context that SIGINT and SIGTERM cancel.
 type commands struct {
-	Model  modelCommand  `cmd:"" help:"Print the published model's probabilities for one tree shape."`
-	Plan   planCommand   `cmd:"" help:"Search shapes, merges, thinning and batch sizes, and recommend parameters."`
-	Sim    simCommand    `cmd:"" help:"Simulate a scenario."`
-	Matrix matrixCommand `cmd:"" help:"Simulate a scenario under several adversary behaviors, and print the named shares."`
-	Leaks  leaksCommand  `cmd:"" help:"Simulate a scenario with different senders, and report what reveals them to colluders."`
-	Fuzz   fuzzCommand   `cmd:"" help:"Simulate seeded random fault schedules."`
-	Run    runCommand    `cmd:"" help:"Run a scenario on real node processes: on loopback, or one host's share of them."`
-	Check  checkCommand  `cmd:"" help:"Merge and check the records of a run across hosts."`
-	Cost   costCommand   `cmd:"" help:"Measure a node's CPU time and memory under the load and cover of 50,000 members."`
+	Model     modelCommand     `cmd:"" help:"Print the published model's probabilities for one tree shape."`
+	Plan      planCommand      `cmd:"" help:"Search shapes, merges, thinning and batch sizes, and recommend parameters."`
+	Sim       simCommand       `cmd:"" help:"Simulate a scenario."`
+	Matrix    matrixCommand    `cmd:"" help:"Simulate a scenario under several adversary behaviors, and print the named shares."`
+	Anonymity anonymityCommand `cmd:"" help:"Simulate all anonymity scenarios on fixed seeds, and check P4 on their pooled samples."`
+	Leaks     leaksCommand     `cmd:"" help:"Simulate a scenario with different senders, and report what reveals them to colluders."`
+	Fuzz      fuzzCommand      `cmd:"" help:"Simulate seeded random fault schedules."`
+	Run       runCommand       `cmd:"" help:"Run a scenario on real node processes: on loopback, or one host's share of them."`
+	Check     checkCommand     `cmd:"" help:"Merge and check the records of a run across hosts."`
+	Cost      costCommand      `cmd:"" help:"Measure a node's CPU time and memory under the load and cover of 50,000 members."`
 
 	Node     costNodeCommand `cmd:"" hidden:"" help:"Run one node that injects load. The cost command starts it."`
 	Colluder colluderCommand `cmd:"" hidden:"" help:"Run one colluding node. The run command starts it."`

@@ -57,6 +57,19 @@ func TestInlineFaultRefusesAKeyOfAnotherKind(t *testing.T) {
 	}
 }
 
+// Some of them do not demand recovery, which would await deferrals of hours.
+func TestAnonymityScenariosAllowNoStuckTips(t *testing.T) {
+	paths, err := filepath.Glob("../../../scenarios/anonymity/*.toml")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found no scenario (error: %v)", err)
+	}
+	for _, path := range paths {
+		if loaded, err := Load(path, Overrides{}); err != nil || loaded.AllowsPending {
+			t.Errorf("%s has allow_pending (error: %v)", path, err)
+		}
+	}
+}
+
 func TestShippedScenariosDemandRecovery(t *testing.T) {
 	for _, pattern := range []string{"*.toml", "hosts/*.toml"} {
 		paths, err := filepath.Glob("../../../scenarios/" + pattern)

@@ -48,6 +48,7 @@ type Outcome struct {
 	// Log is nil if the run had no colluder.
 	Log    *observation.Log
 	Truths []Truth
+	Counts Counts
 	// unseenCount is checker.NamedShares.UnseenCount.
 	unseenCount int
 }

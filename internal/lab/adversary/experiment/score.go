@@ -62,6 +62,7 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 	if len(interrupted) > 0 {
 		shares.Interrupted = new(scoreBest(results, interrupted, 1))
 	}
+	outcome.Counts = Counts{All: countEach(results, promised), Retried: countEach(results, retried), ByChannelLength: map[int]EstimatorCounts{}}
 	for _, result := range results {
 		shares.ByEstimator[result.Name] = scoreEstimator(result, promised, 1)
 		if result.Name == shares.All.Estimator {
@@ -71,7 +72,10 @@ func (outcome *Outcome) score(results []estimator.Result) checker.NamedShares {
 	untimed := slices.DeleteFunc(slices.Clone(results), func(result estimator.Result) bool { return result.UsesTimer })
 	for length, trials := range byLength {
 		shares.UntimedByChannelLength[length] = scoreBest(untimed, trials, 1)
-		shares.ByChannelLength[length] = scoreBest(results, trials, 1)
+		counts := countEach(results, trials)
+		if shares.ByChannelLength[length] = counts.FindBest(); length <= int(outcome.Log.Roster.Parameters.MaxChannelLength) {
+			outcome.Counts.ByChannelLength[length] = counts
+		}
 	}
 	return shares
 }
@@ -115,8 +119,19 @@ func scoreBest(results []estimator.Result, trials []trial, suspectCount int) che
 	return best
 }
 
-// scoreEstimator counts the trials whose sender is among the first suspectCount suspects.
 func scoreEstimator(result estimator.Result, trials []trial, suspectCount int) checker.NamedShare {
+	return countNamed(result, trials, suspectCount).toShare()
+}
+
+func countEach(results []estimator.Result, trials []trial) (counts EstimatorCounts) {
+	for _, result := range results {
+		counts = append(counts, countNamed(result, trials, 1))
+	}
+	return counts
+}
+
+// countNamed counts the trials whose sender is among the first suspectCount suspects.
+func countNamed(result estimator.Result, trials []trial, suspectCount int) guessCount {
 	namedCount, countsByGroup := 0, map[string]int{}
 	for _, next := range trials {
 		if guess, isSeen := next.getGuess(result); isSeen && slices.Contains(guess.Suspects[:suspectCount], next.truth.Sender) {
@@ -128,11 +143,9 @@ func scoreEstimator(result estimator.Result, trials []trial, suspectCount int) c
 			countsByGroup[next.truth.Tag]++
 		}
 	}
-	// The broadcasts of a channel or a series are named together, so they count as fewer
-	// independent samples (Kish's effective sample size).
 	squareSum := 0
 	for _, count := range countsByGroup {
 		squareSum += count * count
 	}
-	return checker.NewNamedShare(result.Name, namedCount, len(trials), float64(len(trials)*len(trials))/float64(squareSum))
+	return guessCount{result.Name, namedCount, len(trials), squareSum}
 }
