@@ -33,8 +33,11 @@ negation, also within an exclusion.
 
 A detection takes 170 to 400 µs, mostly for 15,000 lookups that do not depend on the text's size, so a shorter sample gains nothing.
 A query therefore tests its words first. **Every process pays 0.3 ms and 348 kB of heap for the library's tables,** also without such a
-query, because Go initializes a package's variables at the start. Our own scorer on a copy of its profiles would avoid both costs, and
-would be ours to maintain.
+query, because Go initializes a package's variables at the start.
+
+That put one watch of only `lang:` at 8% of a core. The node now inverts the library's profiles at the first use, and looks up the text's 500 trigrams instead: 17 to 18 µs
+instead of 383 to 397 (`BenchmarkDetectLanguage`). The library exports no profile, so `go:linkname` reads them; a copy would have been 100 kB of data to maintain. A test compares
+both results. They were equal for all 92,000 texts of nine languages' `fortunes`. Four generated texts differed, because the earlier code merged a run of invalid bytes into one space.
 
 ## Copies
 
