@@ -31,7 +31,7 @@ A message's secret is HKDF(keyring, the message's public key, its sequence). Tha
 look like any others. A keyring recognizes a tip by its masked account and author key, and a question by its marker. All further requests take the secret, as before.
 
 A keyring needs its tips after retention, and keeping only those would name the sender. So every desk keeps all replies and all tips with a secret in one
-collection, which loses the oldest first. A keyring that finds a tip there therefore has the replies that followed it.
+collection, whose eviction [ignores their content](#floods).
 
 ## Cost
 
@@ -50,9 +50,25 @@ An answer may not take a tip's last linked broadcast until the tip has a correct
 the first retraction, was rejected, because it adds evidence. The price: under a limit of 3, a tip has one answer, and a tip in a channel has none.
 The tips of one channel share one reserved correction.
 
+## Floods
+
+At first the collection lost its oldest chunk, so 32,768 replies from any member, 3 minutes at the peak rate, displaced those of 30 days. No desk can tell
+a flood from real replies, and it may not prefer its own. Only the time of arrival is left to go by. These rules were compared by reasoning:
+
+| Rule | Why not |
+|---|---|
+| Refuse new replies once the quota is full | One flood blocks the next 30 days. |
+| Evict from an hour above a threshold, and otherwise the oldest | A flood just below the threshold displaces everything, more slowly. |
+| Share the whole quota equally among the hours | An honest load above the quota then cuts holes into the latest conversations. |
+| **Keep the newer half, and share the older half among the hours** | An honest overload keeps half as many days complete, and parts of the earlier ones. |
+
+An hour loses its last chunk first, so a flood that follows a reply displaces itself. An hour with n replies outlasts every busier one: a member must flood
+about 16,384 / n hours to reach it, which exceeds the 30 days for n below 23. A kept tip no longer proves that its later replies are kept, so the
+node stores the last evicted one. A keyring that may have lost count then offers only the reserved correction and the retraction, as before.
+
 ## What remains
 
-- A flood of 32,768 replies or tips with a secret displaces the kept ones. An exported secret is the only record that no member can displace.
+- A flood displaces the kept replies of its own hours. An exported secret is the only record that no member can displace.
 - The sender of a question cannot read it again, because the library's HPKE takes no derived ephemeral key. An unanswered question shows only its time.
 - Each secret tries every later reply. A tag that spared that would have to be testable without the sender's key, and would show which tip a question is for.
 - The count of a tip is still that of one desk ([known issue](bugs/inbox-discards-secret-counts.md)).

@@ -13,8 +13,8 @@ import (
 	"treecast/internal/host/kept"
 )
 
-// Invariant: kept.Replies has all desks' replies and tips with a secret that the log has dropped, and loses them in the order of
-// their arrival. So it shows no sender, and a keyring that finds a tip or a question there also finds the later replies.
+// Invariant: kept.Replies has all desks' replies and tips with a secret that the log has dropped, and loses them only by
+// the times of their arrival. So it shows no sender.
 
 // maxKeptAge bounds what a leaked secret or passphrase opens on a seized disk.
 const maxKeptAge = 30 * 24 * time.Hour
@@ -26,11 +26,11 @@ func labelKeptFrame(entry inboxlog.Entry, f *frame) inboxlog.Entry {
 	return entry
 }
 
-// hasKeptSuccessors reports whether kept.Replies has the tip of author, and so has lost nothing that followed it.
+// hasKeptSuccessors reports whether kept.Replies has the tip of author, and has lost nothing that followed it.
 func (log *Log) hasKeptSuccessors(author authorKey) bool {
 	records, _ := log.Kept.ListRecords() // After an error there are none.
 	return slices.ContainsFunc(records, func(record kept.Record) bool {
-		return record.AuthorPrefix == [8]byte(author[:]) && record.GetCollection() == kept.Replies
+		return record.AuthorPrefix == [8]byte(author[:]) && record.GetCollection() == kept.Replies && record.GetNumber() > log.Kept.GetEvictedReplyNumber()
 	})
 }
 

@@ -34,6 +34,8 @@ type chunk struct {
 	collection Collection
 	bodyOffset int64
 	cost       int64
+	// hour is that of the last record.
+	hour arrivalHour
 	// backfillCount of the recordCount records are backfilled.
 	recordCount, backfillCount uint64
 }
@@ -74,6 +76,7 @@ func decodeHeader(network keys.NetworkID, number uint64, header []byte) (records
 	decoded := &chunk{number: number, collection: Collection(diskformat.DecodeList[byte](input)), bodyOffset: int64(diskformat.ListCountSize + len(header))}
 	for index, stored := range diskformat.DecodeList[storedRecord](input) {
 		records, decoded.cost = append(records, Record{stored, uint16(index), decoded}), decoded.cost+getRecordCost(int(stored.Size))
+		decoded.hour = getArrivalHour(stored.AppendTime)
 		if decoded.recordCount++; records[index].IsBackfilled() {
 			decoded.backfillCount++
 		}

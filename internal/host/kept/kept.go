@@ -1,6 +1,6 @@
 // Package kept stores the messages that a desk keeps apart from its log: the matches of watches that retention has removed, and backfill.
 //
-// Invariants: the files stay within one quota, and a full quota removes the oldest chunk of the largest collection, so a flood of
+// Invariants: the files stay within one quota, and a full quota removes a chunk of the largest collection, so a flood of
 // one watch's matches displaces only those. A Coverage never claims an entry that is removed or lost.
 package kept
 
@@ -53,10 +53,10 @@ type Store struct {
 // state is immutable once it is published.
 type state struct {
 	// chunks ascend by number, and records by Key.
-	chunks        []*chunk
-	records       []Record
-	coverages     map[Collection]Coverage
-	evictedNumber uint64
+	chunks    []*chunk
+	records   []Record
+	coverages map[Collection]Coverage
+	evicted   evictedNumbers
 }
 
 // New returns the store in dataDirectory. It does no I/O.
@@ -115,7 +115,7 @@ func (store *Store) loadLocked() (*state, error) {
 	slices.SortFunc(loaded.records, compareRecords)
 	data, _ := diskio.ReadFile(store.files, filepath.Join(store.directory, coverageName)) // Without it, nothing is covered.
 	loaded.coverages = decodeCoverages(store.network, data, loaded.chunks)
-	loaded.evictedNumber = store.readEvictedNumber()
+	loaded.evicted = store.readEvictedNumbers()
 	store.state.Store(loaded)
 	return loaded, nil
 }
@@ -142,7 +142,7 @@ func (store *Store) changeState(change func(next *state) error) error {
 	if err != nil {
 		return err
 	}
-	next := &state{slices.Clone(current.chunks), slices.Clip(current.records), maps.Clone(current.coverages), current.evictedNumber}
+	next := &state{slices.Clone(current.chunks), slices.Clip(current.records), maps.Clone(current.coverages), current.evicted}
 	defer store.state.Store(next)
 	return change(next)
 }
@@ -211,6 +211,9 @@ func (store *Store) AddEntries(collection Collection, entries []inboxlog.Entry) 
 		for len(entries) > 0 {
 			count, cost := 0, int64(0)
 			for ; count < len(entries) && (count == 0 || cost < min(maxChunkCost, store.Quota/minChunkCount)); count++ {
+				if collection == Replies && getArrivalHour(entries[count].AppendTime) != getArrivalHour(entries[0].AppendTime) {
+					break
+				}
 				cost += getRecordCost(len(entries[count].Message.Bytes()))
 			}
 			if err := store.addChunk(next, collection, entries[:count]); err != nil {
@@ -267,8 +270,9 @@ func (store *Store) evictChunks(next *state) error {
 	for totalCost > store.Quota {
 		largestCost := slices.Max(slices.Collect(maps.Values(costs)))
 		oldest := next.chunks[slices.IndexFunc(next.chunks, func(listed *chunk) bool { return !isEvicted[listed] && costs[listed.collection] == largestCost })]
-		isEvicted[oldest], totalCost = true, totalCost-oldest.cost
-		costs[oldest.collection] -= oldest.cost
+		victim := selectVictim(slices.DeleteFunc(slices.Clone(next.chunks), func(listed *chunk) bool { return isEvicted[listed] || listed.collection != oldest.collection }))
+		isEvicted[victim], totalCost = true, totalCost-victim.cost
+		costs[victim.collection] -= victim.cost
 	}
 	if len(isEvicted) == 0 {
 		return nil

@@ -2,8 +2,10 @@ package kept
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"treecast/internal/core/inbox"
 	"treecast/internal/format/clock"
@@ -117,4 +119,31 @@ func FuzzDecodeFiles(f *testing.F) {
 			require.Equal(t, "key", parsed, key)
 		}
 	})
+}
+
+func TestFloodOfRepliesDisplacesOnlyTheEndOfItsOwnHours(t *testing.T) {
+	files := disktest.NewFileSystem()
+	store, nextPosition := openStore(files), 1
+	addReplies := func(countByHour ...int) {
+		var entries []inboxlog.Entry
+		for hour, count := range countByHour {
+			for _, entry := range newEntries(nextPosition, nextPosition+count-1) {
+				entry.AppendTime = entry.AppendTime.Add(time.Duration(hour) * time.Hour)
+				entries, nextPosition = append(entries, entry), nextPosition+1
+			}
+		}
+		require.NoError(t, store.AddEntries(Replies, entries))
+	}
+	addReplies(1, 3, 2)
+	require.Equal(t, "last evicted reply before the flood", store.GetEvictedReplyNumber(), 0)
+	addReplies(0, 0, 200, 200, 200)
+	addReplies(0, 0, 0, 0, 0, 14)
+	for _, opened := range []*Store{store, openStore(files)} {
+		positions := listPositions(t, opened, Replies)
+		require.Equal(t, "first kept replies", fmt.Sprint(positions[:6]), "[1 2 3 4 5 6]")
+		require.Equal(t, "first of the newest 14 replies", positions[len(positions)-14], 607)
+		require.Equal(t, "whether the quota holds", len(positions) <= testQuota/minRecordCost, true)
+		records, _ := opened.ListRecords() // listPositions has checked the error.
+		require.Equal(t, "whether an eviction follows the first reply", opened.GetEvictedReplyNumber() > records[0].GetNumber(), true)
+	}
 }
