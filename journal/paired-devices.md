@@ -37,7 +37,10 @@ header on each. Meanwhile a device at another address asked for the status 50 ti
 | 4 | 62 | 284 | 10.5 | 49 |
 | 16 | 62 | 283 | 10.2 | 18 |
 
-The total rate of handshakes protects the relay, at the devices' expense. Reserving a part of it for addresses that have recently shown a token would protect both.
+One total rate of handshakes protected the relay, at the devices' expense. Each device now has a rate of its own at the address of its last request. That alone
+would not help a new pairing, a phone that has moved or any device after a restart, so 20 of the 50 handshakes a second are also reserved for addresses that rarely connect.
+In simulated time, with 20 attempts a second from each flooding address, a new address got 10 of 10 handshakes beside 16 and 128 of them, and a known device beside
+1,024 (`TestFloodOfHandshakesLocksOutNoDevice`). With a burst of 100 instead of 200, 128 synchronized addresses left it 8. The flood on real sockets was not repeated.
 
 ## Not done
 

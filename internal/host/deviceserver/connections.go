@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-
-	"golang.org/x/time/rate"
 )
 
 // socketBufferSize replaces the kernel's several megabytes in each direction.
@@ -65,17 +63,8 @@ func (table *connectionTable) protectConnection(protected *connection) (release 
 type limitedListener struct {
 	net.Listener
 	table *connectionTable
-	// addressRate and totalRate are nil behind a proxy, whose connections are cheap and all have one address.
-	addressRate *addressLimiter
-	totalRate   *rate.Limiter
-}
-
-func newLimitedListener(socket net.Listener, table *connectionTable, limitsHandshakes bool) limitedListener {
-	listener := limitedListener{Listener: socket, table: table}
-	if limitsHandshakes {
-		listener.addressRate, listener.totalRate = newAddressLimiter(addressHandshakeRate, addressHandshakeBurst), rate.NewLimiter(totalHandshakeRate, totalHandshakeBurst)
-	}
-	return listener
+	// handshakes is nil behind a proxy, whose connections are cheap and all have one address.
+	handshakes *handshakeLimiter
 }
 
 func (listener limitedListener) Accept() (net.Conn, error) {
@@ -85,7 +74,7 @@ func (listener limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		accepted := &connection{TCPConn: socket.(*net.TCPConn), table: listener.table, address: getClientPrefix(socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())}
-		if listener.addressRate != nil && (!listener.addressRate.allowEvent(accepted.address) || !listener.totalRate.Allow()) {
+		if listener.handshakes != nil && !listener.handshakes.allowHandshake(accepted.address) {
 			_ = socket.Close()
 			continue
 		}

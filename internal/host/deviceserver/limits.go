@@ -24,8 +24,10 @@ const (
 	// A page loads about 50 files, and a newsroom's devices may share an address.
 	anonymousRequestRate, anonymousRequestBurst = 25, 500
 	addressHandshakeRate, addressHandshakeBurst = 10, 100
-	// A TLS handshake uses the processor that the node relays with.
-	totalHandshakeRate, totalHandshakeBurst = 50, 200
+	deviceHandshakeRate, deviceHandshakeBurst   = 1, 20
+	// It takes 200 addresses to exhaust reservedHandshakeRate.
+	rareHandshakeRate, rareHandshakeBurst                           = 0.1, 20
+	reservedHandshakeRate, commonHandshakeRate, totalHandshakeBurst = 20, 30, 200
 
 	pairingAttemptInterval                  = 6 * time.Second
 	pairingAttemptRate, pairingAttemptBurst = float64(time.Second) / float64(pairingAttemptInterval), 10
@@ -54,7 +56,11 @@ func newAddressLimiter(eventRate float64, burst int) *addressLimiter {
 }
 
 func (limiter *addressLimiter) allowEvent(address netip.Prefix) bool {
-	return limiter.buckets[maphash.Comparable(limiter.seed, address.Addr().As16())%addressBucketCount].Allow()
+	return limiter.buckets[limiter.getBucketIndex(address)].Allow()
+}
+
+func (limiter *addressLimiter) getBucketIndex(address netip.Prefix) uint64 {
+	return maphash.Comparable(limiter.seed, address.Addr().As16()) % addressBucketCount
 }
 
 // requestTable counts the requests of paired devices.
@@ -66,13 +72,15 @@ type requestTable struct {
 }
 
 type deviceUsage struct {
-	requestCount int
-	limiter      *rate.Limiter
+	requestCount           int
+	limiter, handshakeRate *rate.Limiter
+	// address is that of the last request.
+	address netip.Prefix
 }
 
 // admitRequest waits until the rate of the device with name allows a request. The caller must call release at its end.
-func (table *requestTable) admitRequest(ctx context.Context, name string) (release func(), err error) {
-	usage, err := table.addRequest(name)
+func (table *requestTable) admitRequest(ctx context.Context, name string, address netip.Prefix) (release func(), err error) {
+	usage, err := table.addRequest(name, address)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +97,7 @@ func (table *requestTable) admitRequest(ctx context.Context, name string) (relea
 	return release, nil
 }
 
-func (table *requestTable) addRequest(name string) (*deviceUsage, error) {
+func (table *requestTable) addRequest(name string, address netip.Prefix) (*deviceUsage, error) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.usageByName == nil {
@@ -97,9 +105,10 @@ func (table *requestTable) addRequest(name string) (*deviceUsage, error) {
 	}
 	usage := table.usageByName[name]
 	if usage == nil {
-		usage = &deviceUsage{limiter: rate.NewLimiter(deviceRequestRate, deviceRequestBurst)}
+		usage = &deviceUsage{limiter: rate.NewLimiter(deviceRequestRate, deviceRequestBurst), handshakeRate: rate.NewLimiter(deviceHandshakeRate, deviceHandshakeBurst)}
 		table.usageByName[name] = usage
 	}
+	usage.address = address
 	if usage.requestCount >= maxDeviceRequestCount || table.totalCount >= maxRequestCount {
 		// CodeBusy would tell a client that repeats a submission that it is not stored.
 		return nil, &client.Error{

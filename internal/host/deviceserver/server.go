@@ -87,9 +87,9 @@ func (server *Server) GetSite() api.DeviceSite {
 // HTTP/2 is off, so that a connection has one request at a time.
 func (server *Server) Prepare(socket net.Listener, devices api.DeviceHandler) (*http.Server, net.Listener) {
 	server.devices = devices
-	var listener net.Listener = newLimitedListener(socket, &server.connections, !server.settings.IsBehindProxy)
+	var listener net.Listener = limitedListener{socket, &server.connections, nil}
 	if server.tlsConfig != nil {
-		listener = tls.NewListener(listener, server.tlsConfig)
+		listener = tls.NewListener(limitedListener{socket, &server.connections, newHandshakeLimiter(&server.requests)}, server.tlsConfig)
 	}
 	return &http.Server{
 		Handler: http.HandlerFunc(server.serveRequest), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
@@ -127,7 +127,7 @@ func (server *Server) serveRequest(writer http.ResponseWriter, request *http.Req
 }
 
 func (server *Server) serveDevice(writer http.ResponseWriter, request *http.Request, name string) error {
-	release, err := server.requests.admitRequest(request.Context(), name)
+	release, err := server.requests.admitRequest(request.Context(), name, server.getClientAddress(request))
 	if err != nil {
 		return err
 	}

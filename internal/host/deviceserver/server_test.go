@@ -209,13 +209,13 @@ func TestRequestsOfAllDevicesAreBounded(t *testing.T) {
 	var release func()
 	for index := range maxRequestCount {
 		var err error
-		release, err = table.admitRequest(t.Context(), fmt.Sprint(index))
+		release, err = table.admitRequest(t.Context(), fmt.Sprint(index), netip.Prefix{})
 		requireNoError(t, err)
 	}
-	_, err := table.admitRequest(t.Context(), "further")
+	_, err := table.admitRequest(t.Context(), "further", netip.Prefix{})
 	require.Equal(t, "error beyond the limit", client.GetErrorCode(err), client.CodeUnavailable)
 	release()
-	_, err = table.admitRequest(t.Context(), "further")
+	_, err = table.admitRequest(t.Context(), "further", netip.Prefix{})
 	requireNoError(t, err)
 }
 
@@ -234,7 +234,8 @@ func TestRatesRefuseFurtherRequestsAndHandshakes(t *testing.T) {
 		requireNoError(t, err)
 		defer socket.Close()
 		go func() {
-			_, _ = limitedListener{socket, &connectionTable{}, newAddressLimiter(0, bursts[0]), rate.NewLimiter(0, bursts[1])}.Accept()
+			addressRate, totalRate := newAddressLimiter(0, bursts[0]), rate.NewLimiter(0, bursts[1])
+			_, _ = limitedListener{socket, &connectionTable{}, &handshakeLimiter{&requestTable{}, addressRate, addressRate, totalRate, totalRate}}.Accept()
 		}()
 		dialed, err := net.Dial("tcp", socket.Addr().String())
 		requireNoError(t, err)
