@@ -33,6 +33,8 @@ type WatchList struct {
 	Watches []Watch `json:"watches"`
 	// IsCounting: the counts have not reached the end of the log, and the next request continues them.
 	IsCounting bool `json:"is_counting,omitempty"`
+	// CountedCursor is that of the last entry that all counts include. A search from it finds no later match.
+	CountedCursor string `json:"counted_cursor,omitempty"`
 	// RemovalCount grows with each removal of a watch. One that is gone without that was lost with the node's data.
 	RemovalCount uint64 `json:"removal_count,omitempty"`
 }

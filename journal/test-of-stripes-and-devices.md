@@ -12,7 +12,7 @@ and answers during kills, pauses, cuts, and lost, old, full and failing disks, a
 | 7321 | Deep trees, faults of all nodes at once | 76 | 2,979 | 2,341 | 84,674 | None |
 | 7322 | 3 liars, a history of 15 s | 42 | 1,913 | 1,529 | 37,181 | 13 watch counts |
 
-All wrong counts follow a change of one watch's query, and are [one open bug](bugs/changed-watch-counts-old-backfill.md).
+All wrong counts follow a change of one watch's query, and are [one bug](bugs/changed-watch-counts-old-backfill.md).
 
 The checker was changed after the first two campaigns had failed it. The table has the results of the changed checker.
 

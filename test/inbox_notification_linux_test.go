@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -53,6 +54,19 @@ func TestInboxNotifiesInTheBackgroundWithoutContentByDefault(t *testing.T) {
 	appendAndCheck("(1) Treecast|Treecast: 1 new item", "FWD: "+text)
 	evaluateScript[chromedp.Void](f.browser, `document.getElementById('notifies-with-content').click()`)
 	appendAndCheck("(2) Treecast|Treecast: 1 new item|Ports: 2 new items. ＜a>port", "<a>port")
+
+	// A copy that arrives between the count and the search must not take the place of a distinct match.
+	appendCopy := sync.OnceFunc(func() { f.appendTips("RE: " + text) })
+	f.proxy.setInterceptor("GET /v1/", func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		switch request.URL.Path {
+		case "/v1/watches":
+			countSerial.Add(1)
+		case "/v1/messages/search":
+			appendCopy()
+		}
+		node.ServeHTTP(writer, request)
+	})
+	appendAndCheck("(3) Treecast|Treecast: 1 new item|Ports: 2 new items. ＜a>port|Ports: 3 new items. a port strike", "a port strike")
 
 	evaluateScript[chromedp.Void](f.browser, `delete document.hidden, dispatchEvent(new Event('focus')), notifications[1].dispatchEvent(new Event('click')), undefined`)
 	f.waitForText("#feed-title", "Ports")

@@ -61,7 +61,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [`revoke` exited with 0 in a minority while the directory node was catching up](catching-up-hides-minority.md)
 - [A minority released its roster to new relays while the directory node was catching up](catching-up-releases-roster.md)
 - [Long chained channels "broke" P5](chained-channel-false-violation.md)
-- [Open: a changed watch counts the backfilled matches of its earlier query](changed-watch-counts-old-backfill.md)
+- [A changed watch counted the backfilled matches of its earlier query](changed-watch-counts-old-backfill.md)
 - [Each tip of a channel could spend the channel's whole budget of amendments](channel-budget-is-spent-twice.md)
 - [The status after a start showed a colleague's open channel](channel-check-shows-open-channel.md)
 - [After 32,768 channel gaps, a desk stopped delivering](channel-gap-limit-blocks-node.md)
@@ -96,6 +96,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [No checker looked at the colluders' own tips](colluders-tips-go-unchecked.md)
 - [The comparison gave up on tips in three cases](comparison-drops-tips.md)
 - [A desk that had every tip got a gap and lost its channels](complete-log-gets-gap-and-loses-channel.md)
+- [A later copy hid the notification of a distinct match](copy-hides-notification.md)
 - [A correction overtook its deferred tip, and named the desk that had just returned](correction-overtakes-deferred-tip.md)
 - [A corrupt leader could omit tips for ever](corrupt-leader-evades-suspicion.md)
 - [Open: A corrupt leader can stop the chain until the next epoch](corrupt-leader-splits-logs.md)

@@ -13,7 +13,6 @@ import (
 	"treecast/internal/host/inboxlog"
 	"treecast/internal/host/query"
 	"treecast/internal/host/watchkeeper"
-	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/require"
 )
 
@@ -81,11 +80,17 @@ func TestChangedWatchCountsOnlyBackfilledMatchesOfItsQuery(t *testing.T) {
 	require.Equal(t, "the watch's backfilled entries", texts, "port dock")
 	watches, err := fixture.client.ListWatches(t.Context())
 	requireNoError(t, err)
-	var violation error
-	if newCount := watches[0].NewCount; newCount != 1 {
-		violation = fmt.Errorf("new_count is %d; expected 1", newCount)
+	require.Equal(t, "new_count", watches[0].NewCount, 1)
+
+	// A count of more records than one request reads continues, and so does one after a further backfill.
+	var added []string
+	for index := range maxKeptReadCount + 1 {
+		added = append(added, fmt.Sprint("dock ", index))
 	}
-	knownbug.ExpectFailure(t, "changed-watch-counts-old-backfill", violation)
+	backfillTexts(t, keeper, added...)
+	watches, err = fixture.client.ListWatches(t.Context())
+	requireNoError(t, err)
+	require.Equal(t, "new_count after a further backfill", watches[0].NewCount, maxKeptReadCount+2)
 }
 
 func TestReaderBehindTheQuotaGetsAGapInTheBackfill(t *testing.T) {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sort"
 
 	"treecast/client"
@@ -66,12 +67,74 @@ func (table *watchTable) countKeptMatches(watch *parsedWatch, after, until strin
 	records, _ := table.storage.GetKeptStore().ListRecords() // After an error, isKept is false.
 	_, first := inboxlog.SplitCursor(after)
 	_, last := inboxlog.SplitCursor(until)
+	isKept := table.isKept(watch, after, until)
 	for _, record := range records {
-		if first < record.Position && record.Position <= last && record.GetCollection() == watch.collection && checkCursor(table.storage, record.GetLogCursor()) == nil {
+		if record.Position <= first || record.Position > last || record.GetCollection() != watch.collection || checkCursor(table.storage, record.GetLogCursor()) != nil {
+			continue
+		}
+		isMatch := isKept
+		if !isKept { // An earlier query may have kept it.
+			isMatch, _ = table.matchesRecord(watch, record) // The watch shows a gap anyway.
+		}
+		if isMatch {
 			watch.matches = watch.matches.add(matchCount{1, record.GetLogCursor()})
 		}
 	}
-	watch.hasGap = watch.hasGap || !table.isKept(watch, after, until)
+	watch.hasGap = watch.hasGap || !isKept
+}
+
+// matchesRecord reports whether the present query of watch selects a kept message.
+func (table *watchTable) matchesRecord(watch *parsedWatch, record kept.Record) (bool, error) {
+	runtime.Gosched() // A node has one processor, and its relay must not wait for a count.
+	entry, isVisible, err := table.storage.ReadKeptEntry(record)
+	filter := entryFilter{query: watch.Selection, omitsUnknownTips: true}
+	if watch.TipID != nil {
+		filter.tipIDs = []message.ID{*watch.TipID}
+	}
+	return isVisible && entry.Gap == nil && filter.matchesEntry(entry), err
+}
+
+// backfillCount has the unseen backfilled matches of a watch. Its collection can also have those of an earlier query.
+type backfillCount struct {
+	// summary is that of the last complete count.
+	summary kept.Summary
+	// matchNumbers ascend, and are those of the matching records up to testedNumber.
+	testedNumber uint64
+	matchNumbers []uint64
+}
+
+// countBackfill tests each record once. It pauses when readCount, which it increments, reaches maxKeptReadCount.
+func (table *watchTable) countBackfill(watch *parsedWatch, summary kept.Summary, readCount *int) error {
+	count := &watch.backfill
+	if summary.NewBackfillCount == 0 {
+		*count = backfillCount{summary: summary}
+	}
+	if count.summary == summary {
+		return nil
+	}
+	records, err := table.storage.GetKeptStore().ListRecords()
+	if err != nil {
+		return err
+	}
+	records = listArchived(records, watch.SeenNumber, func(collection kept.Collection) bool { return collection == watch.collection })
+	count.matchNumbers = slices.DeleteFunc(count.matchNumbers, func(number uint64) bool { return len(records) == 0 || number < records[0].GetNumber() })
+	for _, record := range records {
+		if record.GetNumber() <= count.testedNumber {
+			continue
+		}
+		if *readCount++; *readCount > maxKeptReadCount {
+			return nil
+		}
+		isMatch, err := table.matchesRecord(watch, record)
+		if err != nil {
+			return err
+		}
+		if count.testedNumber = record.GetNumber(); isMatch {
+			count.matchNumbers = append(count.matchNumbers, record.GetNumber())
+		}
+	}
+	count.summary = summary
+	return nil
 }
 
 // isKept reports whether every match of watch between the cursors after and until is kept.

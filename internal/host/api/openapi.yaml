@@ -401,6 +401,7 @@ paths:
                 required: [watches]
                 properties:
                   watches: {type: array, items: {$ref: "#/components/schemas/Watch"}}
+                  counted_cursor: {type: string, description: "The last entry that all counts include. As until, it keeps later matches out of a search."}
                   is_counting: {type: boolean, description: Present if the counts are incomplete. The next request continues them.}
                   removal_count: {type: integer, minimum: 1, description: "Grows with each removal of a watch. One that is gone without that was lost with the data directory."}
         default: {$ref: "#/components/responses/Error"}

@@ -45,6 +45,7 @@ type parsedWatch struct {
 	isUnfollowed  bool
 	// earlyCounts has, by author key, the amendments that count once their tip arrives and matches.
 	earlyCounts recent.Map[string, matchCount]
+	backfill    backfillCount
 }
 
 // matchCount is a number of entries, and the cursor of the first.
@@ -217,6 +218,7 @@ func (table *watchTable) listWatches(ctx context.Context, person string) (client
 		list.IsCounting, err = table.countBatch(watches)
 		err = cmp.Or(err, ctx.Err())
 	}
+	keptReadCount := 0
 	for _, watch := range watches {
 		if err == nil && watch.matches.count > 0 && !watch.hasGap { // Retention may have removed matches since they were counted.
 			var entries []inboxlog.Entry
@@ -225,13 +227,18 @@ func (table *watchTable) listWatches(ctx context.Context, person string) (client
 				inboxlog.CompareCursors(entries[0].Cursor, watch.matches.firstCursor) >= 0 && !table.isKept(watch, watch.SeenCursor, entries[0].Cursor)
 		}
 		summary, keptErr := table.storage.GetKeptStore().Summarize(watch.collection, watch.SeenNumber)
-		err = cmp.Or(err, keptErr)
+		if err = cmp.Or(err, keptErr); err == nil && !watch.isUnfollowed {
+			err = table.countBackfill(watch, summary, &keptReadCount)
+			list.IsCounting = list.IsCounting || watch.backfill.summary != summary
+		}
 		listed := client.Watch{
 			Name: watch.Name, Query: watch.Query, HasWholeWords: watch.Syntax == query.SyntaxWholeWords, SeenCursor: watch.SeenCursor,
-			NewCount: watch.matches.count + summary.NewBackfillCount, HasGap: watch.hasGap, KeptCount: summary.RecordCount,
+			NewCount: watch.matches.count + uint64(len(watch.backfill.matchNumbers)), HasGap: watch.hasGap, KeptCount: summary.RecordCount,
 		}
 		if watch.isUnfollowed {
 			listed.IsUnfollowed, listed.NewCount, listed.HasGap = true, 0, false
+		} else if list.CountedCursor == "" || inboxlog.CompareCursors(watch.countedCursor, list.CountedCursor) < 0 {
+			list.CountedCursor = watch.countedCursor
 		}
 		list.Watches = append(list.Watches, listed)
 	}

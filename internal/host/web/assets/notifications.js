@@ -82,14 +82,14 @@ function recordMatch(entry) {
   return true;
 }
 
-// Takes each complete count of the watches.
-export async function notifyOfMatches(watches, showWatch) {
+// Takes each complete count of the watches. The search ends with that count, or a later copy could hide a distinct match.
+export async function notifyOfMatches({ watches, counted_cursor: until }, showWatch) {
   const earlier = previousWatches;
   previousWatches = watches;
   for (const { name, new_count: newCount, seen_cursor: seenCursor } of earlier && isNotifying() && !isAttended() ? watches : []) {
     const addedCount = newCount - (earlier.find((watch) => watch.name === name && watch.seen_cursor === seenCursor)?.new_count ?? 0);
     if (addedCount <= 0) continue;
-    const query = { watch: name, fingerprints: true, limit: Math.min(addedCount, MAX_FETCHED_COUNT) };
+    const query = { watch: name, until, fingerprints: true, limit: Math.min(addedCount, MAX_FETCHED_COUNT) };
     const { messages } = await fetchJSON('GET', '/v1/messages/search', { query }).catch(() => ({ messages: [] }));
     const distinct = messages.toReversed().filter(recordMatch);
     // A match that the search has not returned may be distinct.

@@ -16,8 +16,8 @@ const SUGGESTED_NAME_LENGTH = 32;
 const [list, dialog] = ['watches', 'watch-dialog'].map(getElement);
 const buttonByName = new Map();
 let watches = [];
-// refreshedWatches is undefined until the node has answered with complete counts.
-let refreshedWatches;
+// completeList is undefined until the node has answered with complete counts.
+let completeList;
 let refreshCount = 0;
 
 const findWatch = (name) => watches.find((watch) => watch.name === name);
@@ -78,7 +78,7 @@ async function refreshWatches() {
   const refreshIndex = ++refreshCount;
   const result = await fetchJSON('GET', '/v1/watches').catch((error) => ({ watches, isFailed: true, isUnavailable: error.isUnavailable }));
   if (refreshIndex === refreshCount) watches = result.watches;
-  if (!result.isFailed && !result.is_counting) refreshedWatches = watches;
+  if (!result.isFailed && !result.is_counting) completeList = result;
   getElement('watch-failure').hidden = !result.isUnavailable;
   renderWatches();
   return result.is_counting;
@@ -154,7 +154,7 @@ export async function startWatches() {
   for (let isCounting = false; ; await sleep(isCounting ? 0 : POLL_INTERVAL_MS)) {
     if (!document.hidden && (document.hasFocus() || !isNotifying())) await markWatchSeen().catch(() => {}); // The matches stay new, and the next round repeats it.
     isCounting = (!document.hidden || isNotifying()) && await refreshWatches();
-    if (!isCounting && refreshedWatches) await notifyOfMatches(refreshedWatches, showWatch);
+    if (!isCounting && completeList) await notifyOfMatches(completeList, showWatch);
     if (!document.hidden && !isCounting) await refreshExclusions();
   }
 }
