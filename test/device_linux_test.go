@@ -30,12 +30,16 @@ import (
 
 // startDeviceCluster returns a network whose last node has the HTTPS listener at https.Address, which it sets.
 func startDeviceCluster(ctx context.Context, t *testing.T, https *config.HTTPS) (*devnet.Cluster, devnet.Node) {
+	return startDeviceClusterOfSize(ctx, t, https, 5)
+}
+
+func startDeviceClusterOfSize(ctx context.Context, t *testing.T, https *config.HTTPS, nodeCount int) (*devnet.Cluster, devnet.Node) {
 	port, release, err := devnet.ReservePorts(1)
 	checkNoError(t, err)
 	t.Cleanup(release)
 	https.Address = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(port))
-	cluster := createCluster(t, 5)
-	desk := cluster.Nodes[4]
+	cluster := createCluster(t, nodeCount)
+	desk := cluster.Nodes[nodeCount-1]
 	settings, err := config.Read(desk.ConfigFile)
 	checkNoError(t, err)
 	settings.HTTPS = *https

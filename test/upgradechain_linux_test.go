@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -86,7 +87,7 @@ func checkChainUpgrade(t *testing.T, segment *segment, isOperatorFirst bool) {
 	reader.waitForOutput("accepted", "reply", "--idempotency-key", "question", "--secret-file", "secret", tipID, "old question")
 	reader.run("treecast", "pin", "add", tipID)
 	reader.run("treecast", "watch", "add", "channels", "channel")
-	reader.run("treecast", "token", "create", "--scope", "read", "newsroom")
+	token := regexp.MustCompile(`treecast_\S+`).FindString(reader.run("treecast", "token", "create", "--scope", "read", "newsroom"))
 	sendTip(sender, "channel tip 1", "--channel", "story")
 	sender.waitForStatus("has no pending tip", func(status client.Status) bool { return status.PendingCount == 0 })
 	sender.storePendingTip("story", "channel tip 2")
@@ -154,14 +155,17 @@ func checkChainUpgrade(t *testing.T, segment *segment, isOperatorFirst bool) {
 		}
 		checkUpgradedLog(t, desk.run("treecast", "tail", "--json"), tips)
 	}
-	checkUpgradedNewsroom(sender, reader, tipID)
+	checkUpgradedNewsroom(sender, reader, tipID, token)
 }
 
 // checkUpgradedNewsroom uses what the earlier release has stored at the sender and the reader of the tip with tipID.
-func checkUpgradedNewsroom(sender, reader *host, tipID string) {
+func checkUpgradedNewsroom(sender, reader *host, tipID, token string) {
 	t := reader.t
 	reader.waitForOutput("port tip with a secret", "pin", "list")
 	reader.waitForOutput("newsroom", "token", "list")
+	if output := reader.run("env", "TREECAST_TOKEN="+token, "treecast", "status"); !strings.Contains(output, "Scopes:   read") {
+		t.Errorf("with the earlier release's token, status prints %q; expected its scope", output)
+	}
 	var watches client.WatchList
 	checkNoError(t, json.Unmarshal([]byte(reader.run("treecast", "watch", "list", "--json")), &watches))
 	if len(watches.Watches) != 1 || watches.Watches[0].NewCount != 3 || watches.Watches[0].HasGap {

@@ -25,6 +25,9 @@ var (
 	maxNodeCount = flag.Int("nodes", 20*runtime.GOMAXPROCS(0), "the most node processes that concurrent scenarios may have together")
 )
 
+// RunsLong reports whether the flag -long is set.
+func RunsLong() bool { return *runsLong }
+
 // Scenario is a schedule of faults. It runs in network, mount and process namespaces of its own.
 type Scenario struct {
 	Name string
