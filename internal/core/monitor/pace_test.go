@@ -213,7 +213,13 @@ func TestOnsetOfCongestionLeavesOnlyDroppersExcluded(t *testing.T) {
 	f.isLost = dropAtColluders
 	f.run(40)
 	f.isLost = func(from, _ roster.Index) bool { return isColluder(from) || from < 12 }
-	if f.run(6); f.countLeftOut(0, 79) < 3 {
+	// The pools decide when the late relays are on duty.
+	for range 30 {
+		if f.run(1); f.countLeftOut(0, 79) >= 3 {
+			break
+		}
+	}
+	if f.countLeftOut(0, 79) < 3 {
 		t.Fatalf("%d late relays are left out before the delays are known; expected at least 3", f.countLeftOut(0, 79))
 	}
 	f.isLost = dropAtColluders

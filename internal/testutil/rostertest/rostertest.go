@@ -24,7 +24,7 @@ type Network struct {
 // and members before they are signed.
 func NewNetwork(t testing.TB, memberCount int, edit func(*roster.Parameters, []roster.Member)) Network {
 	t.Helper()
-	network := Network{Operator: keys.NewOperatorPrivate(seedtest.DeriveKey("operator"))}
+	network := Network{Operator: keys.NewOperatorPrivate(sha256.Sum256([]byte("operator")))} // It has signed rosters in testdata.
 	members := make([]roster.Member, memberCount)
 	for index := range members {
 		private := keys.NewMemberPrivate(seedtest.DeriveKey(fmt.Sprintf("member %d", index)))
