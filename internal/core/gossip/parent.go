@@ -68,6 +68,7 @@ func (gossip *Gossip) updateRoutes(now clock.Instant) {
 		s.missPenalty -= s.missPenalty / missPenaltyDecayDivisor
 		s.previousCount, s.pushedCount, s.pulledCount, s.missLateness = s.pushedCount, 0, 0, 0
 		gossip.selectParent(now.Local, index)
+		gossip.selectSecondParent(now.Local, index)
 	}
 	delay := gossip.getOriginDelay(gossip.FindNextRound(now.Network)) + gossip.deadline
 	round := gossip.FindNextRound(now.Network.Add(gossip.timetable.RoundDuration()/4 - delay))
@@ -107,14 +108,43 @@ func (gossip *Gossip) selectParent(now clock.Local, index int) {
 	if best == s.parent {
 		return
 	}
-	for _, changed := range [...]*link{s.parent, best} {
+	if best == s.secondParent || best == nil {
+		gossip.moveSubscription(now, index, &s.secondParent, nil)
+	}
+	gossip.moveSubscription(now, index, &s.parent, best)
+	s.subscribedAt, s.missLateness = now, 0
+	gossip.Counters.Increment(counter.ParentChanged)
+}
+
+func (gossip *Gossip) moveSubscription(now clock.Local, index int, parent **link, next *link) {
+	if *parent == next {
+		return
+	}
+	for _, changed := range [...]*link{*parent, next} {
 		if changed != nil {
 			changed.routes.subscriptions ^= 1 << index
 		}
 	}
-	s.parent, s.subscribedAt, s.missLateness = best, now, 0
-	gossip.Counters.Increment(counter.ParentChanged)
+	*parent = next
 	gossip.scheduleAnnounce(now)
+}
+
+func (gossip *Gossip) selectSecondParent(now clock.Local, index int) {
+	s, best, bestArrival := &gossip.stripes[index], (*link)(nil), noRoute
+	if s.parent != nil && 1<<s.weight >= 2*max(gossip.Roster.ActiveCount()/200, 16) {
+		for _, neighbor := range gossip.links {
+			arrival := gossip.estimateArrival(neighbor, index)
+			if neighbor == s.secondParent && arrival < noRoute {
+				arrival -= minRouteGain
+			} else if neighbor.routes.subscriptions.Count() >= gossip.getMaxSubscriptionCount() {
+				continue
+			}
+			if neighbor.peer != s.parent.peer && arrival < bestArrival && !neighbor.routes.received.Subscriptions.Contains(index) {
+				best, bestArrival = neighbor, arrival
+			}
+		}
+	}
+	gossip.moveSubscription(now, index, &s.secondParent, best)
 }
 
 func (gossip *Gossip) findBestParent(index int) (best *link, bestArrival time.Duration) {

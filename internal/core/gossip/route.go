@@ -91,7 +91,9 @@ func (gossip *Gossip) removeRoutes(now clock.Local, neighbor *link) {
 	gossip.setRoutes(neighbor, wire.Routes{})
 	gossip.pushes = slices.DeleteFunc(gossip.pushes, func(queued queuedPush) bool { return queued.child == neighbor })
 	for index := range gossip.stripes {
-		if gossip.stripes[index].parent == neighbor {
+		if s := &gossip.stripes[index]; s.secondParent == neighbor {
+			s.secondParent = nil
+		} else if s.parent == neighbor {
 			gossip.selectParent(now, index)
 		}
 	}
@@ -115,6 +117,9 @@ func (gossip *Gossip) planDepartures() {
 		slices.SortStableFunc(s.children, func(a, b *link) int { return cmp.Compare(b.getRoute(index).Weight, a.getRoute(index).Weight) })
 		for _, child := range s.children {
 			nodeCount += 3 << min(child.getRoute(index).Weight, maxWeight) / 4 // That is the middle of the weight's range.
+		}
+		if gossip.isDirectory() {
+			nodeCount += uint(2 * max(gossip.Roster.ActiveCount()/200, 16))
 		}
 		keys, s.weight = append(keys, int(s.arrival/time.Millisecond)*roster.MaxStripeCount+index), uint8(bits.Len(nodeCount))
 	}
@@ -151,10 +156,17 @@ func (gossip *Gossip) appendRoutes(routes []wire.Route, neighbor *link) []wire.R
 	for index := range gossip.stripes {
 		s := &gossip.stripes[index]
 		if !isServed {
-			routes = append(routes, wire.Route{Weight: 1})
+			route := wire.Route{Weight: 1}
+			if gossip.isDirectory() && neighbor == s.parent {
+				route.Weight = s.weight
+			}
+			routes = append(routes, route)
 			continue
 		}
 		route, rank := wire.Route{Weight: s.weight}, 0
+		if neighbor == s.secondParent {
+			route.Weight = 1
+		}
 		for rank < len(s.children) && s.children[rank] != neighbor && s.children[rank].getRoute(index).Weight >= neighbor.getRoute(index).Weight {
 			rank++
 		}
