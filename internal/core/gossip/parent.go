@@ -129,9 +129,10 @@ func (gossip *Gossip) moveSubscription(now clock.Local, index int, parent **link
 	gossip.scheduleAnnounce(now)
 }
 
+// selectSecondParent gives a directory each stripe twice. One that is late there misses its round's checkpoint, and is accepted a second later.
 func (gossip *Gossip) selectSecondParent(now clock.Local, index int) {
 	s, best, bestArrival := &gossip.stripes[index], (*link)(nil), noRoute
-	if s.parent != nil && 1<<s.weight >= 2*max(gossip.Roster.ActiveCount()/200, 16) {
+	if s.parent != nil && gossip.isDirectory() {
 		for _, neighbor := range gossip.links {
 			arrival := gossip.estimateArrival(neighbor, index)
 			if neighbor == s.secondParent && arrival < noRoute {
@@ -139,7 +140,7 @@ func (gossip *Gossip) selectSecondParent(now clock.Local, index int) {
 			} else if neighbor.routes.subscriptions.Count() >= gossip.getMaxSubscriptionCount() {
 				continue
 			}
-			if neighbor.peer != s.parent.peer && arrival < bestArrival && !neighbor.routes.received.Subscriptions.Contains(index) {
+			if neighbor.peer != s.parent.peer && arrival < bestArrival {
 				best, bestArrival = neighbor, arrival
 			}
 		}

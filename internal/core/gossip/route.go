@@ -22,6 +22,8 @@ const (
 	plannedRoundSize = 800 << 10
 	// maxWeight is the wire.Route.Weight of the largest network.
 	maxWeight = 20
+	// A directory claims directoryWeight, so that it is served early, because a round is listed at a fixed time.
+	directoryWeight = 7
 	// A link has at most one in subscriptionDivisor stripes in each direction, which is the share of the offers that it may request.
 	subscriptionDivisor = 3
 )
@@ -118,9 +120,6 @@ func (gossip *Gossip) planDepartures() {
 		for _, child := range s.children {
 			nodeCount += 3 << min(child.getRoute(index).Weight, maxWeight) / 4 // That is the middle of the weight's range.
 		}
-		if gossip.isDirectory() {
-			nodeCount += uint(2 * max(gossip.Roster.ActiveCount()/200, 16))
-		}
 		keys, s.weight = append(keys, int(s.arrival/time.Millisecond)*roster.MaxStripeCount+index), uint8(bits.Len(nodeCount))
 	}
 	slices.Sort(keys)
@@ -153,20 +152,17 @@ func (gossip *Gossip) appendRoutes(routes []wire.Route, neighbor *link) []wire.R
 	}
 	gossip.planDepartures()
 	isServed, stripeDuration := len(neighbor.routes.received.Stripes) > 0 && !gossip.isDirectory() && !gossip.isRosterOutdated, gossip.getStripeDuration()
+	ownWeight := uint8(1)
+	if gossip.isDirectory() {
+		ownWeight = directoryWeight
+	}
 	for index := range gossip.stripes {
 		s := &gossip.stripes[index]
 		if !isServed {
-			route := wire.Route{Weight: 1}
-			if gossip.isDirectory() && neighbor == s.parent {
-				route.Weight = s.weight
-			}
-			routes = append(routes, route)
+			routes = append(routes, wire.Route{Weight: ownWeight})
 			continue
 		}
 		route, rank := wire.Route{Weight: s.weight}, 0
-		if neighbor == s.secondParent {
-			route.Weight = 1
-		}
 		for rank < len(s.children) && s.children[rank] != neighbor && s.children[rank].getRoute(index).Weight >= neighbor.getRoute(index).Weight {
 			rank++
 		}

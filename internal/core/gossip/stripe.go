@@ -47,7 +47,7 @@ type stripe struct {
 	// parent is nil for an entry relay, and while no neighbor has a route. measuredAt is when its push was last timed.
 	parent                   *link
 	subscribedAt, measuredAt clock.Local
-	// secondParent also pushes the stripe if many nodes get it through this one.
+	// secondParent also pushes the stripe to a directory.
 	secondParent *link
 	// children are served in this order. weight is this node's wire.Route.Weight.
 	children []*link

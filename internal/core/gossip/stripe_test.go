@@ -327,3 +327,31 @@ func TestFalsePromiseDoesNotBeatAnEntryRelay(t *testing.T) {
 		t.Errorf("the liar's arrival is %v, and the entry relay's %v", claimed, actual)
 	}
 }
+
+func TestDirectoryGetsAStripeInTimeWithoutItsFirstParent(t *testing.T) {
+	n := newStripedNetwork(t)
+	n.isChainStopped = true
+	directory := n.peers[dialerIndex]
+	directory.SetDirectoryPeers([]roster.Index{0})
+	for range 4 {
+		n.releaseRound()
+	}
+	s := directory.stripes[0]
+	if s.parent == nil || s.secondParent == nil || s.parent.peer == s.secondParent.peer {
+		t.Fatal("the directory lacks two different parents")
+	}
+	parent := n.peers[s.parent.peer]
+	parent.stripes[0].children = slices.DeleteFunc(parent.stripes[0].children, func(child *link) bool { return child.peer == directory.Self })
+	requestCount, expected := 0, int(directory.log.End())+roundMessageCount
+	directory.editFrame = func(frame *wire.Frame) { requestCount += len(frame.Requests) }
+	n.release(n.peers[20], n.signSingles(roundMessageCount)...)
+	n.run(minDeadline - stepDuration)
+	if n.assertLogEnds([]*peer{directory}, expected); requestCount > 0 {
+		t.Errorf("the directory made %d requests", requestCount)
+	}
+	directory.SetDirectoryPeers(nil)
+	n.run(2 * time.Second)
+	if count := directory.countStripes(func(s *stripe) bool { return s.secondParent != nil }); count > 0 {
+		t.Errorf("a former directory has %d second parents", count)
+	}
+}
