@@ -18,6 +18,9 @@ const (
 	TemporarySuffix             = ".tmp"
 )
 
+// PageSize is the unit of the page cache, and a multiple of common sector sizes.
+const PageSize = 4096
+
 // Errors that the errors of this package wrap.
 var (
 	// ErrLocked: another process holds the lock.
@@ -111,8 +114,7 @@ func ReadRange(files FileSystem, path string, offset int64, buffer []byte) error
 	// A read stops at the first bad sector; the following ones may be intact.
 	var pageErr error
 	for IsBadPage(err) && opened != nil && count < len(buffer) {
-		const pageSize = 4096
-		next := min(len(buffer), count+pageSize-int((offset+int64(count))%pageSize))
+		next := min(len(buffer), count+PageSize-int((offset+int64(count))%PageSize))
 		clear(buffer[count:next])
 		pageErr = err
 		count, err = opened.ReadAt(buffer[next:], offset+int64(next))

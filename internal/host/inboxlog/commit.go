@@ -189,7 +189,7 @@ func (log *diskLog) writeBatch(batch []logEntry, noted []*chain.Checkpoint) (int
 		}
 	}
 	log.writer.preallocate(updated.Size-log.writer.segment.Size, log.options.SegmentSize)
-	if err := log.writer.appendBatch(batch, noted, &log.writeBuffer); err != nil {
+	if err := log.writer.appendBatch(batch, noted, log.writeBuffer); err != nil {
 		return 0, err
 	}
 	log.checkpoints.recordNotes(noted)

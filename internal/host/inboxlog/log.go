@@ -68,8 +68,9 @@ type diskLog struct {
 
 	writerMutex sync.Mutex
 	// writer appends to the last segment. It is nil if that is sealed.
-	writer      *segmentWriter
-	writeBuffer []byte
+	writer *segmentWriter
+	// writeBuffer starts at a page, as every large allocation does.
+	writeBuffer *[writeBufferSize]byte
 
 	reserveFileMutex sync.Mutex
 	reserveSize      int64

@@ -24,6 +24,7 @@ func openLog(files diskio.FileSystem, directory string, options Options) (*diskL
 		directory: directory, options: options,
 		commitSignal: make(signal, 1), indexSignal: make(signal, 1),
 		maintenanceSignal: make(signal, 1), urgentMaintenanceSignal: make(signal, 1),
+		writeBuffer:   new([writeBufferSize]byte),
 		stopped:       make(chan struct{}),
 		recentKeys:    keyTable{},
 		lateSyncTimes: map[inbox.Position]clock.Network{},

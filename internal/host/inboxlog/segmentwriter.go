@@ -13,8 +13,9 @@ import (
 const (
 	// The segment gets its blocks for preallocatedCommitCount commits at once, which saves a third of each sync's journal.
 	preallocatedCommitCount, maxPreallocatedSize = 32, 4 << 20
-	// writeBufferSize is small enough to stay in the processor's cache.
-	writeBufferSize = 128 << 10
+	// writeBufferSize holds a round at the peak, because each uncached write waits for the disk. Readers have the tail,
+	// and pages of the cache cost more than the write, most of all in a virtual machine (journal/node-cost.md).
+	writeBufferSize = 1 << 20
 )
 
 // segmentWriter holds the open files of the last segment.
@@ -60,19 +61,19 @@ func (writer *segmentWriter) trim() {
 }
 
 // appendBatch writes the records and notes, syncs them, and then writes the index without a sync. It encodes them in buffer.
-func (writer *segmentWriter) appendBatch(batch []logEntry, noted []*chain.Checkpoint, buffer *[]byte) error {
+func (writer *segmentWriter) appendBatch(batch []logEntry, noted []*chain.Checkpoint, buffer *[writeBufferSize]byte) error {
 	updated := writer.segment
-	first, offset, output := updated.getEnd(), updated.Size, (*buffer)[:0]
+	first, offset, output := updated.getEnd(), updated.Size, buffer[updated.Size%diskio.PageSize:][:0]
 	if updated.Count == 0 {
-		offset, output = 0, byteOrder.AppendUint32(diskformat.AppendHeader(output, segmentFormat), updated.Seed)
+		offset, output = 0, byteOrder.AppendUint32(diskformat.AppendHeader(buffer[:0], segmentFormat), updated.Seed)
 	}
 	index, notedIndexCount := make([]indexEntry, 0, len(batch)), 0
 	for _, entry := range batch {
-		if len(output)+maxRecordSize > writeBufferSize {
-			if _, err := writer.records.WriteAt(output, offset); err != nil {
+		if len(output)+maxRecordSize > cap(output) {
+			if err := diskio.WriteUncached(writer.records, output, offset); err != nil {
 				return err
 			}
-			offset, output = updated.Size, output[:0]
+			offset, output = updated.Size, buffer[updated.Size%diskio.PageSize:][:0]
 		}
 		if len(index) == len(batch)-1 {
 			for _, checkpoint := range noted {
@@ -87,8 +88,10 @@ func (writer *segmentWriter) appendBatch(batch []logEntry, noted []*chain.Checkp
 		updated.AmendmentSize += entry.getAmendmentSize()
 		updated.Size, updated.LastAppendTime = offset+int64(len(output)), entry.appendTime
 	}
-	*buffer = output
-	if err := diskio.WriteAndSync(writer.records, output, offset); err != nil {
+	if err := diskio.WriteUncached(writer.records, output, offset); err != nil {
+		return err
+	}
+	if err := writer.records.SyncData(); err != nil {
 		return err
 	}
 	if err := updated.writeIndex(writer.index, first, index); err != nil {
