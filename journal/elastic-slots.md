@@ -51,6 +51,8 @@ The first two rows were the cost of all nodes of a host building their trees at 
 
 ## The stride
 
+[The busy share](busy-share.md) has replaced the evidence of this section.
+
 Longer slots save no CPU time. The first rule (c021abcf) lengthened the stride by the same slowest timers, but those were late by 70 ms on a host with idle time and by 110 ms on a saturated one. The median delay
 of the probes' timer, whose phase no other node shares, is 0 on the first and 10 to 35 ms on the second (6242a56b).
 

@@ -1,5 +1,7 @@
 # Admission on saturated hosts
 
+[The busy share](busy-share.md) has replaced this share's evidence. Its invariant still holds.
+
 **Problem.** [2,048 real nodes at 16 per core](real-machines.md) refused only 6% of the tips, from 35 s after the start of the load, and left 40% pending. Hop success stayed between 0.5 and 0.9 for 40 s after the load had ended.
 
 **Cause.** Admission measures the tips that arrive, and failing trees hid the demand. A saturated relay [lowered its capacity](elastic-slots.md#the-stride), but only if unlisted tips accumulated or the slots had their longest extension.

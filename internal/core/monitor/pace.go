@@ -18,12 +18,12 @@ import (
 const (
 	// A slot that is too short costs far more than one that is too long, so the extension is extensionFactor times the excess over guard_ms.
 	extensionFactor = 1.25
-	// A few slow hosts lose most of the late cells, so the slots also cover the scheduling delay at tailQuantile. That leaves about 0.7%
+	// A few slow hosts lose most of the late cells, so the slots also cover the scheduling delay at tailQuantile. That leaves about 0.3%
 	// of the cells late, and under 1% of the tips need a retry. Colluders own that tail, so it counts only up to maxTailFactor times the
-	// shared delay. Beyond maxTailExcess, the longer slots would cost about as much as the retry.
-	tailQuantile  = 0.97
-	maxTailFactor = 4
-	maxTailExcess = 100 * time.Millisecond
+	// shared delay. Beyond maxTailExcess, the longer slots would cost over half as much as the retry.
+	tailQuantile  = 0.99
+	maxTailFactor = 6
+	maxTailExcess = 150 * time.Millisecond
 	// A bitmap removes at most one part in extensionFallDivisor of the extension, so that no round's release overtakes the one before it.
 	extensionFallDivisor = 8
 	// Congestion has begun if the shared delays are congestionFactor times what the slots allowed a few seconds ago. Colluders
@@ -44,8 +44,8 @@ const (
 	preferredOverloadShare = 0.04
 )
 
-// strideBusyShares has the shared busy share from which the stride exceeds 1 and 2.
-var strideBusyShares = [availability.MaxOverloadStride - 1]float64{0.35, 0.5}
+// strideBusyShares has the shared busy share from which the stride exceeds 1 and 2. Below the first, longer slots delay a tip less.
+var strideBusyShares = [availability.MaxOverloadStride - 1]float64{hostload.SaturatedBusyShare, 0.55}
 
 // pace is the state from which the stride follows.
 type pace struct {
@@ -95,7 +95,7 @@ func (monitor *Monitor) computeSlotExtension(now clock.Instant) (extension, shar
 	scheduling := findShared(monitor, now.Local, getScheduling)
 	tail := getQuantile(listReports(monitor, func(relay roster.Index) bool { return monitor.isInPools(now.Local, relay) }, getScheduling), tailQuantile)
 	tailExcess := min(max(tail-scheduling, 0), (maxTailFactor-1)*scheduling, maxTailExcess)
-	shared = min(time.Duration(extensionFactor*float64(delay-guard)), schedule.MaxSlotExtension)
+	shared = min(max(time.Duration(extensionFactor*float64(delay-guard)), delay-guard), schedule.MaxSlotExtension)
 	least := present - max(present/extensionFallDivisor, wire.DelayUnit)
 	return min(max(shared+tailExcess, least, 0), schedule.MaxSlotExtension), max(shared, 0)
 }

@@ -63,11 +63,11 @@ func TestSlotsFollowTheSlowestHostsWithinABound(t *testing.T) {
 		slowCount             roster.Index
 		usual, slow, expected time.Duration
 	}{
-		"too few slow hosts":  {2, 20 * ms, 70 * ms, 0},
-		"slow hosts":          {10, 20 * ms, 70 * ms, 50 * ms},
+		"too few slow hosts":  {1, 20 * ms, 70 * ms, 0},
+		"slow hosts":          {3, 20 * ms, 70 * ms, 50 * ms},
 		"liars on idle hosts": {33, 0, time.Second, 0},
-		"liars on busy hosts": {33, 20 * ms, time.Second, 60 * ms},
-		"liars on full hosts": {33, 80 * ms, time.Second, 100 * ms},
+		"liars on busy hosts": {33, 20 * ms, time.Second, 100 * ms},
+		"liars on full hosts": {33, 80 * ms, time.Second, 150 * ms},
 	} {
 		f := newFixture(t)
 		f.reportByMember(func(member roster.Index) wire.Delays {
@@ -164,12 +164,13 @@ func TestStrideFollowsTheSharedBusyShare(t *testing.T) {
 		expected    []int
 	}{
 		{20, 34, 1, []int{1}},
-		{60, memberCount, 0.4, []int{2}},
-		{30, memberCount, 0.25, []int{2}},
-		{60, memberCount, 0.25, []int{2, 1}},
+		{20, memberCount, 0.42, []int{1}},
+		{60, memberCount, 0.5, []int{2}},
+		{30, memberCount, 0.32, []int{2}},
+		{60, memberCount, 0.32, []int{2, 1}},
 		{2, memberCount, 0.8, []int{2, availability.MaxOverloadStride}},
 		{25, memberCount, 0.14, []int{availability.MaxOverloadStride, 2, 1}},
-		{6, memberCount, 0.55, []int{2}},
+		{6, memberCount, 0.58, []int{2}},
 	} {
 		if strides := f.runBusy(step.secondCount, step.busyCount, step.busyShare, 0); !slices.Equal(slices.Compact(slices.Clone(strides)), step.expected) {
 			t.Errorf("%d relays have the busy share %v: the strides by second are %v; expected %v", step.busyCount, step.busyShare, strides, step.expected)
