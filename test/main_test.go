@@ -26,10 +26,10 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"treecast": func() { os.Exit(cli.Run(os.Args[1:])) }})
 }
 
-// startParallelTest returns the context of a parallel test, which ends at testTimeout.
+// startParallelTest returns the context of a parallel test, which ends at twice testTimeout. Some tests wait for minutes even on idle cores.
 func startParallelTest(t *testing.T) context.Context {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }

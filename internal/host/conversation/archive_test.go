@@ -24,6 +24,9 @@ func (f *fixture) signFrame(secret Secret, kind frameKind, revision uint32, size
 	return f.signPayload(channel, signed.encodePayload(secret, channel))
 }
 
+// testTimeout only ends a wait that has hung. With the race detector, one retention takes over 10 s of CPU time.
+const testTimeout = 5 * time.Minute
+
 // appendUnindexed appends messages without a call of the conversation log.
 func (f *fixture) appendUnindexed(messages ...*message.Message) {
 	log := f.Store.Log()
@@ -40,7 +43,7 @@ func (f *fixture) appendUnindexed(messages ...*message.Message) {
 func (f *fixture) removeBefore(end inbox.Position) {
 	log := f.Store.Log()
 	log.SetProgress(&inbox.Progress{LogEnd: log.End()}, true)
-	for deadline := time.Now().Add(time.Minute); log.Start() < end; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); log.Start() < end; time.Sleep(time.Millisecond) {
 		if log.SetRetention(f.now.Add(2*time.Hour), end); time.Now().After(deadline) {
 			f.t.Fatalf("the log starts at %d; expected %d", log.Start(), end)
 		}
@@ -208,7 +211,7 @@ func (f *fixture) awaitFailedRemoval(end inbox.Position) {
 
 func waitUntil(t testing.TB, description string, isTrue func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isTrue(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timeout while waiting for %s", description)
 		}

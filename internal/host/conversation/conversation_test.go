@@ -115,7 +115,7 @@ func (f *fixture) expireEntries(kept ...*message.Message) {
 	f.now = f.now.Add(2 * time.Hour)
 	f.appendMessages(append(kept, f.signPayload(newChannel(), []byte("later")))...)
 	log.SetProgress(&inbox.Progress{LogEnd: log.End()}, true)
-	for deadline := time.Now().Add(10 * time.Second); log.Start() < end; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); log.Start() < end; time.Sleep(time.Millisecond) {
 		if log.SetRetention(f.now, end); time.Now().After(deadline) {
 			f.t.Fatalf("the log starts at %d; expected %d", log.Start(), end)
 		}

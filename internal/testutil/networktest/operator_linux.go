@@ -34,7 +34,7 @@ const (
 
 // StartOperator starts the service of a network without desks, outside a Scenario. It needs no privilege, and records no reader.
 func StartOperator(t *testing.T, serveFlags ...string) *Network {
-	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*hangTimeout)
 	t.Cleanup(cancel)
 	network := newNetwork(ctx, t, t.TempDir())
 	firstPort, release, err := devnet.ReservePorts(2 + maxDeskCount)
