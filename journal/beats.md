@@ -68,5 +68,17 @@ The cost of 20 watches and 3 exclusions at 200 tips/s of 4,096 bytes, in percent
 | The same with 21 matches per 100 tips, and segments of 4 MiB | not run; 1.3 by the profile | 3.6 |
 | One byte per position remembers the result | 0.84, 0.95, 0.61 | 1.87, 1.90, 1.82 |
 
-The first row's workload was a mistake, because short word lists wrapped rare ranks to frequent words, but it shows what broad watches cost.
+With the inverted index, on a host with a load of up to 310 and with other word lists, the same benchmark gave these differences from a node without watches:
+
+| Watches | Before, one run | After |
+|---|---|---|
+| Twenty of words | 0.74 | 0.83 |
+| With `lang:` in five | 0.93 | 0.95 |
+| With `lang:` in all twenty | not run | 1.24, 1.23, 1.36 beside a browser test, and 1.00 without it |
+| One of only `lang:` | 9.0 | 0.87, 1.05, 0.87, 1.05 |
+
+The earlier 1.8 did not reproduce with these lists, which give 12 matches per 100 tips instead of 21. In the profile of the last runs, detection takes 0.27 of the third row. Folding each tip takes 0.4, and
+syncing twenty files for each of the benchmark's small segments 0.2.
+
+The workload with 88 matches was a mistake, because short word lists wrapped rare ranks to frequent words, but it shows what broad watches cost.
 With a million tips, the slowest of 20 watches opened in 155 ms. It takes 110 ms since a search no longer tests each match twice. The median stayed at about 80 ms.

@@ -46,3 +46,9 @@ In simulated time, with 20 attempts a second from each flooding address, a new a
 
 Requests are not padded, and devices send no cover, so the local network can time a submission. Chromium runs the service worker once the generated authority is in its store. Other browsers, real phones and real
 reverse proxies have not been tried, and the memory that 128 paired requests can take has not been measured.
+
+## A newsroom from end to end
+
+`TestNewsroomWorksFromTheStream` pairs a phone and a laptop, which follow different beats amid spam and copies. One is notified, asks the sender and gets the answer
+after its desk's restart, and a chat webhook gets the tip and its retraction. With `-long`, 13 nodes send the load. All 16 nodes and both browsers shared two cores of an
+overloaded host, and every run passed, but none reached 200 tips/s: they had 174, 189 and 191 of 208 offered, and 168 and 187 of 234. Writing it found [one bug](bugs/copy-hides-notification.md).

@@ -64,7 +64,7 @@ func generateTip(b *testing.B, corpus texttest.Corpus, template *message.Message
 	return generated
 }
 
-// saveBeats saves beatCount watches of four terms, of which every fourth may have a language, and three exclusions. It returns the watches' selections.
+// saveBeats saves beatCount watches of four terms, which may each have a language, and three exclusions. It returns the watches' selections.
 func saveBeats(b *testing.B, node *client.Client, corpus texttest.Corpus, hasLanguages bool) (selections []query.Query) {
 	random := rand.New(rand.NewPCG(59, 1))
 	var stored []store.Watch
@@ -76,7 +76,7 @@ func saveBeats(b *testing.B, node *client.Client, corpus texttest.Corpus, hasLan
 		if stored = append(stored, saved); saved.IsExclusion {
 			checkNoError(b, node.PutExclusion(b.Context(), client.Exclusion{Name: saved.Name, Query: saved.Query, HasWholeWords: true}))
 			continue
-		} else if hasLanguages && index%4 == 0 {
+		} else if hasLanguages {
 			stored[index].Query += " -lang:eo"
 		}
 		checkNoError(b, node.SaveWatch(b.Context(), client.Watch{Name: saved.Name, Query: stored[index].Query, HasWholeWords: true}))

@@ -22,6 +22,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"treecast/client"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/api"
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
@@ -33,12 +34,12 @@ func startDeviceCluster(ctx context.Context, t *testing.T, https *config.HTTPS) 
 	return startDeviceClusterOfSize(ctx, t, https, 5)
 }
 
-func startDeviceClusterOfSize(ctx context.Context, t *testing.T, https *config.HTTPS, nodeCount int) (*devnet.Cluster, devnet.Node) {
+func startDeviceClusterOfSize(ctx context.Context, t *testing.T, https *config.HTTPS, nodeCount int, edits ...func(*roster.Parameters)) (*devnet.Cluster, devnet.Node) {
 	port, release, err := devnet.ReservePorts(1)
 	checkNoError(t, err)
 	t.Cleanup(release)
 	https.Address = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(port))
-	cluster := createCluster(t, nodeCount)
+	cluster := createCluster(t, nodeCount, edits...)
 	desk := cluster.Nodes[nodeCount-1]
 	settings, err := config.Read(desk.ConfigFile)
 	checkNoError(t, err)

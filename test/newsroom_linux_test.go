@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"treecast/client"
+	"treecast/internal/format/roster"
 	"treecast/internal/host/config"
 	"treecast/internal/host/devnet"
 	"treecast/internal/testutil/networktest"
@@ -23,7 +24,7 @@ import (
 
 const (
 	// A node's public channels carry 20 tips a second together. Each waits for the disk at every tip.
-	feedChannelCount, channelTipRate = 2, 8
+	feedChannelCount, channelTipRate = 2, 9
 
 	newsroomSpam  = "Win at the casino by the port, with free wine after school"
 	portRumor     = "A crane at the container port has been standing idle since the storm, and nobody will say who pays for the repair."
@@ -96,7 +97,7 @@ func (tab *browser) followOnly(name, other string) {
 	tab.activateControl("#show-all")
 }
 
-// TestNewsroomWorksFromTheStream has 32 tips/s, and with -long 208. A slow machine sends fewer, and no check depends on their number.
+// TestNewsroomWorksFromTheStream offers 36 tips/s, and with -long 234. A slow machine sends fewer, and no check depends on their number.
 func TestNewsroomWorksFromTheStream(t *testing.T) {
 	const tipText = "The port authority has backdated the dredging permit."
 	findBrowser(t)
@@ -105,7 +106,7 @@ func TestNewsroomWorksFromTheStream(t *testing.T) {
 		feedCount = 13
 	}
 	var https config.HTTPS
-	cluster, desk := startDeviceClusterOfSize(ctx, t, &https, feedCount+3)
+	cluster, desk := startDeviceClusterOfSize(ctx, t, &https, feedCount+3, func(parameters *roster.Parameters) { parameters.TreesPerRound = 1 })
 	source := cluster.Nodes[feedCount+1]
 	runAsHolder(t, desk, "watch", "add", "ports", "(port OR dredg*) lang:en")
 	runAsHolder(t, desk, "watch", "add", "schools", "school")
