@@ -85,14 +85,33 @@ On hosts that cover alone keeps busy, the simulated share needed over 60 s to re
 **A quarter of all cores taken** from 125 nodes at 130 tips a second, for 40 s (a9d051b1): the stride rose from 2 to 3, and refusals began after 10 s and reached half. At most 882 tips were unlisted.
 Refusals ended within 20 s, and the p99 went from 24 s to 7.9 s in the next 30 s and 6.2 s after that.
 
+## An overload that stops the monitor
+
+290 nodes with the default parameters ran on the same four cores, which cover alone saturates at a stride of 1. They got 120 tips a second for 45 s, and then 15. The monitor shared a core with 64 others, and signed the first tokens.
+Its loop took 1 to 3 s from the start of the load on, so no proposal reached a second directory in time. Without bitmaps the stride was 1, which kept the hosts saturated and the monitor stalled.
+
+| Option | Verdict |
+|---|---|
+| Each node takes the stride from its own survey while bitmaps are missing | Rejected: if between a third and two thirds of the hosts are saturated, liars could leave one desk sending in rounds that the others skip |
+| The last stride outlasts the monitor | Not enough: it was 1 |
+| **The bitmap says whether the hosts are busy, and then a missing successor means a stride of 3** | All nodes switch in the same round. A corrupt monitor could set that stride anyway |
+
+| | Stride of 3 from | Accepted | Hops that succeed 5 s after the overload | p50, p99 |
+|---|---|---|---|---|
+| 72e14332 | 95 s | 1,324 | 76% | 7.0, 95 s |
+| With that rule | 10 s | 3,061 | 98% | 6.6, 42 s |
+
+Neither run lost a tip or delivered one late. **Both failed the check of P5,** with 6 and 13 tips pending 40 s after the load. Some nodes had stalled for over 3 s, which is an outage, and warned of [deferred](../docs/protocol.md#the-deferral) tips until the end.
+We did not match those tips one by one.
+
 ## The simulator's processors
 
 `[processor]` gives each node a slow core of its own, which keeps the engine parallel and deterministic. It is harsher than a shared host, whose nodes use each other's idle time and read more per poll when they are late.
-It found the three faults above that name it. The first model read only 25 ms of frames between two ticks, and collapsed, probably because requests timed out while their replies were waiting. The daemon reads all its links first, and so does the model now.
+The first model read only 25 ms of frames between two ticks, and collapsed, probably because requests timed out while their replies were waiting. The daemon reads all its links first, and so does the model now.
 
 ## What remains
 
 - **A slow tail beyond the bitmap's room** loses cells for as long as the median keeps up. No quantile that colluders cannot set shows it.
 - **Directories need more CPU time than other nodes,** and get an equal share of a saturated host. Give them a host or a priority of their own.
 - **Colluders can lower the share at a desk whose own host is saturated,** while they are most of its latest 15 replies. With a third of the relays, that is 9% of the time, by calculation.
-- The thresholds were calibrated on one kind of machine, with at most 150 processes.
+- The thresholds were calibrated on one kind of machine, with at most 290 processes.

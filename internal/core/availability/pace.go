@@ -7,6 +7,8 @@ import "treecast/internal/format/clock"
 const (
 	// MaxOverloadStride is the most by which the monitor slows the trees of overloaded hosts. Only a quiet network has a longer stride.
 	MaxOverloadStride = 3
+	// overloadedSeconds after the issue of a bitmap, the next is active even after a failover.
+	overloadedSeconds = 10
 	// BusyRate is the broadcasts per second from which a network is not quiet. That
 	// is more than one desk's trees can carry, so no single sender sets the pace.
 	BusyRate = 4
@@ -14,13 +16,23 @@ const (
 	refusalRate = 4 * BusyRate
 )
 
-// GetStride returns the stride of the round at start. It is 1 while the monitor is down.
+// GetStride returns the stride of the round at start. It is 1 while the monitor is down, unless IsMonitorOverloaded.
 func (tracker *Tracker) GetStride(start clock.Network) int {
-	bitmap := tracker.GetCurrent(start)
-	if bitmap == nil {
-		return 1
+	stride := 1
+	if tracker.IsMonitorOverloaded(start) {
+		stride = MaxOverloadStride
 	}
-	return min(bitmap.Stride(), tracker.Roster.Parameters.GetQuietStride())
+	if bitmap := tracker.GetCurrent(start); bitmap != nil {
+		stride = max(stride, bitmap.Stride())
+	}
+	return min(stride, tracker.Roster.Parameters.GetQuietStride())
+}
+
+// IsMonitorOverloaded reports whether the bitmaps have stopped on busy hosts. An overload stops the directories first, and
+// only a longer stride could end it, so all nodes then take that from the last bitmap.
+func (tracker *Tracker) IsMonitorOverloaded(start clock.Network) bool {
+	bitmap := tracker.GetActive(start)
+	return bitmap.AreHostsBusy() && bitmap.Serial()+overloadedSeconds <= getSecond(start)
 }
 
 // HasTrees reports whether the members emit trees in round, which begins at start.

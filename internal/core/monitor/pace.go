@@ -36,6 +36,9 @@ const (
 	strideRiseInterval = 7 * time.Second
 	// On idle hosts it falls by 1 after minStrideFallInterval. On busier ones that takes longer, because it may have to rise again.
 	minStrideFallInterval = 5 * time.Second
+	// The hosts count as busy for busyHostsDuration after they had minBusyHostsShare or a longer stride.
+	minBusyHostsShare = 0.2
+	busyHostsDuration = 30 * time.Second
 	// A relay on a saturated host is overloaded if its busy share exceeds the shared one by overloadMargin.
 	// It stays left out for overloadDuration after that, because the exclusion itself relieves it.
 	overloadMargin   = 0.2
@@ -57,6 +60,8 @@ type pace struct {
 	overloadStride      int
 	raisedAt, updatedAt clock.Local
 	fallCredit          time.Duration
+	// Until hostsBusyUntil, bitmaps have availability.Findings.AreHostsBusy.
+	hostsBusyUntil clock.Local
 }
 
 // listReports returns the sorted values of a sample of the online relays that isCounted accepts. It is never empty.
@@ -148,8 +153,15 @@ func (monitor *Monitor) sortExclusions(excluded []roster.Index) {
 }
 
 // updateStride returns the stride of the next bitmap. An alert suspends the quiet stride, at which probes would take that much longer.
-func (monitor *Monitor) updateStride(now clock.Local, busyShare float64) int {
-	state := &monitor.pace
+func (monitor *Monitor) updateStride(instant clock.Instant, busyShare float64) int {
+	state, now := &monitor.pace, instant.Local
+	// The relief that the stride in force has brought must not end it at once.
+	if tracker := monitor.Availability; tracker.IsMonitorOverloaded(instant.Network) || state.updatedAt == 0 && tracker.GetActive(instant.Network).AreHostsBusy() {
+		state.overloadStride, state.fallCredit = min(tracker.GetStride(instant.Network), availability.MaxOverloadStride), 0
+	}
+	if busyShare >= minBusyHostsShare || state.overloadStride > 1 {
+		state.hostsBusyUntil = now.Add(busyHostsDuration)
+	}
 	elapsed := min(now.Sub(state.updatedAt), maxTickInterval)
 	switch state.updatedAt = now; {
 	case state.overloadStride < availability.MaxOverloadStride && busyShare >= strideBusyShares[state.overloadStride-1]:

@@ -178,6 +178,27 @@ func TestStrideFollowsTheSharedBusyShare(t *testing.T) {
 	}
 }
 
+func TestMonitorThatStallsOnBusyHostsLeavesTheLongestStride(t *testing.T) {
+	for busyShare, expected := range map[float64]int{0.15: 1, 0.3: availability.MaxOverloadStride} {
+		f := newFixtureWithRelays(t, memberCount, useStrides)
+		f.Availability.SetBroadcastRate(200)
+		f.runBusy(10, memberCount, busyShare, 0)
+		stalledAt := f.getTime().Network
+		for delay, expected := range map[time.Duration]int{8 * time.Second: 1, 11 * time.Second: expected, time.Hour: expected} {
+			if stride := f.Availability.GetStride(stalledAt.Add(delay)); stride != expected {
+				t.Errorf("busy share %v: the stride is %d, %v after the last bitmap; expected %d", busyShare, stride, delay, expected)
+			}
+		}
+		f.second += 30
+		if f.runBusy(10, memberCount, 0.25, 0); !f.getBitmap().IsCurrent(f.getTime().Network) || f.getBitmap().Stride() != expected {
+			t.Errorf("busy share %v: the monitor has resumed with the stride %d; expected %d", busyShare, f.getBitmap().Stride(), expected)
+		}
+		if f.runBusy(15, 0, 0, 0); f.getBitmap().Stride() != 1 {
+			t.Errorf("busy share %v: the stride is %d on idle hosts; expected 1", busyShare, f.getBitmap().Stride())
+		}
+	}
+}
+
 func TestAlertSuspendsTheQuietStride(t *testing.T) {
 	f := newFixtureWithRelays(t, memberCount, useStrides)
 	if f.run(60); f.getBitmap().Stride() != 10 {
