@@ -221,7 +221,7 @@ func (gossip *Gossip) addOffers(now clock.Local, neighbor *link) bool {
 	frame.Offers = slices.Grow(frame.Offers, len(offered))
 	for _, entry := range offered {
 		key := entry.Fingerprint.Key(a.salt)
-		frame.Offers = append(frame.Offers, wire.Offer{Short: key.Short, Hour: key.Hour, HasToken: entry.Token != 0})
+		frame.Offers = append(frame.Offers, wire.Offer{Short: key.Short, Hour: key.Hour, HasToken: entry.Token != 0, IsPushed: entry.IsPushed})
 	}
 	neighbor.server.addLiveAllowance(liveShareFactor / float64(max(gossip.dialer.target, 1)) * float64(len(offered)))
 	if a.lastOfferAt = now; offered[len(offered)-1].ReleasedAt == 0 {

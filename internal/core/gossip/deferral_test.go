@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"treecast/internal/core/availability"
+	"treecast/internal/format/clock"
+	"treecast/internal/format/message"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/testutil/chaintest"
@@ -116,6 +118,26 @@ func TestBusyNodesDeferABitmapOnlyUntilItsFloodTime(t *testing.T) {
 		}
 		if limit := 3 * bitmapFanout * len(honest); hasPushes && frameCount > limit {
 			t.Errorf("%d frames had only the bitmap; expected at most %d", frameCount, limit)
+		}
+	}
+}
+
+func TestPulledMessageIsOfferedOnAllLinksOnlyIfNoPushHasCarriedIt(t *testing.T) {
+	n := newBusyNetwork(t)
+	target := n.peers[20]
+	source := target.findLink(n.openScriptedLink(target))
+	for _, isPushed := range []bool{true, false} {
+		body, linkCount := n.signSingles(1)[0], 0
+		key := target.Inbox.GetKey(body.Fingerprint())
+		target.HandleFrame(n.now, source.id, &wire.Frame{Offers: []wire.Offer{{Short: key.Short, Hour: key.Hour, IsPushed: isPushed}}})
+		target.HandleFrame(n.now, source.id, &wire.Frame{Bodies: []*message.Message{body}})
+		for _, neighbor := range target.links {
+			if neighbor.routes.received.DefersOffers && target.getOfferTime(n.now.Local, neighbor) != clock.Never {
+				linkCount++
+			}
+		}
+		if target.Inbox.FindPooled(key.Short) == nil || (linkCount == 0) != isPushed {
+			t.Errorf("with IsPushed %t, the offer is due on %d links that defer offers", isPushed, linkCount)
 		}
 	}
 }

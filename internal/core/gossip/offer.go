@@ -50,6 +50,7 @@ func (gossip *Gossip) handleOffers(now clock.Local, neighbor *link, offers []wir
 				gossip.Inbox.DeclineOffer(now, received.Key(), received.HasToken, neighbor.holderBit, gossip.dialer.getQuorum())
 			}
 			wanted := gossip.getWant(now, received.Short)
+			wanted.isPushed = received.IsPushed && (wanted.isPushed || wanted.referenceCount == 0)
 			wanted.referenceCount++
 			wanted.holderBits |= neighbor.holderBit
 			gossip.settleEarlierOffer(r, wanted)

@@ -266,7 +266,9 @@ func (gossip *Gossip) addBody(now clock.Instant, wanted *want, body *message.Mes
 		return result
 	}
 	for _, entry := range gossip.Inbox.ListEntries(lastSerial) {
-		entry.HolderBits = wanted.holderBits
+		if entry.HolderBits = wanted.holderBits; wanted.isPushed && !gossip.isRepairing(now.Local) {
+			entry.ReleasedAt = now.Local.Add(-gossip.deadline) // Its offers are due, and may be deferred like those of its stripe.
+		}
 	}
 	gossip.finishWant(wanted)
 	return result

@@ -22,7 +22,9 @@ type want struct {
 	// changedAt is when it was created, or last lost its request. The other two are 0 before the first request.
 	changedAt, firstRequestAt, hedgeAt clock.Local
 	failures                           []supplyFailure
-	isDone                             bool
+	// isPushed: all of its offers say so.
+	isPushed bool
+	isDone   bool
 }
 
 // supplyFailure is the last time at which a peer was asked for a want and did not supply it.

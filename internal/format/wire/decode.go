@@ -77,9 +77,9 @@ func (reader *frameReader) readFrame(network keys.NetworkID) *Frame {
 	}
 	var hour message.Hour
 	frame.Offers = readList(reader, parts&hasOffers, "offer count", OfferWindow, func() Offer {
-		packed := reader.readVarint("packed hour", math.MaxUint32<<1|1)
-		hour ^= message.Hour(packed >> 1)
-		return Offer{Hour: hour, HasToken: packed&1 == 1, Short: message.ShortID(reader.readFixed())}
+		packed := reader.readVarint("packed hour", math.MaxUint32<<2|3)
+		hour ^= message.Hour(packed >> 2)
+		return Offer{Hour: hour, HasToken: packed&1 != 0, IsPushed: packed&2 != 0, Short: message.ShortID(reader.readFixed())}
 	})
 	frame.Requests = readList(reader, parts&hasRequests, "request count", 2*MaxRequestCount, reader.readRequest)
 	frame.Bodies = readList(reader, parts&hasBodies, "body count", MaxRequestCount, func() *message.Message {

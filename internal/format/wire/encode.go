@@ -135,7 +135,10 @@ func (writer *frameWriter) writeMessageParts(frame *Frame) {
 	writer.writeCount(len(frame.Offers))
 	var previous Offer
 	for _, offer := range frame.Offers {
-		packed := uint64(offer.Hour^previous.Hour) << 1
+		packed := uint64(offer.Hour^previous.Hour) << 2
+		if offer.IsPushed {
+			packed |= 2
+		}
 		if offer.HasToken {
 			packed |= 1
 		}

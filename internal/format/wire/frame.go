@@ -142,6 +142,8 @@ type Offer struct {
 	Short    message.ShortID
 	Hour     message.Hour
 	HasToken bool
+	// IsPushed: the sender got the message in its stripe, so most nodes have it.
+	IsPushed bool
 }
 
 // Key returns the receiver's key of the message.

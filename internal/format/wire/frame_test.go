@@ -33,7 +33,7 @@ func newFullFrame(payloadSize int) *wire.Frame {
 			SettledCount: math.MaxInt64, Epoch: math.MaxUint32, Height: chain.MaxPosition, Held: [...]chain.Range{span, span}, HopSuccess: 255, RosterSerial: math.MaxUint64,
 			PushLimit: math.MaxInt64,
 		},
-		Offers:      []wire.Offer{{Short: math.MaxUint64, Hour: math.MaxUint32, HasToken: true}, {}},
+		Offers:      []wire.Offer{{Short: math.MaxUint64, Hour: math.MaxUint32, HasToken: true}, {IsPushed: true}},
 		Requests:    []wire.Request{{Fingerprint: message.Fingerprint{Hour: math.MaxUint32, High: 1, Low: 2}, IsHistory: true}},
 		IsHistory:   true,
 		Addresses:   []byte("addresses"),
