@@ -22,8 +22,10 @@ const (
 	// A small network has fewer, because their duplicates would count. A large one has more, which saves hops.
 	minEntryRelayCount, baseEntryRelayCount, maxEntryRelayCount = 3, 8, 32
 	smallEntryRelayDivisor, largeEntryRelayDivisor              = 16, 600
-	// gatherMargin is the time for a leaf to upload its copies.
-	gatherMargin = 20 * time.Millisecond
+	// gatherMargin is the time for a leaf to close its batch and to upload its copies. Each late one takes a further frame through the whole tree.
+	gatherMargin = 45 * time.Millisecond
+	// maxGatherDrift is how far network time moves between the arrivals of a round's copies.
+	maxGatherDrift = 20 * time.Millisecond
 	// A copy is omitted if it has not left maxReleaseDelay after its round's release.
 	maxReleaseDelay = 300 * time.Millisecond
 	// maxQueuedReleaseCount bounds the messages whose copies wait for the uplink.
@@ -156,7 +158,7 @@ func (gossip *Gossip) pushGathered(now clock.Local) {
 		return
 	}
 	gossip.gathered = slices.DeleteFunc(gossip.gathered, func(waiting gatheredMessage) bool {
-		isDue := waiting.dueAt <= now.Add(gatherMargin)
+		isDue := waiting.dueAt <= now.Add(maxGatherDrift)
 		if isDue {
 			gossip.queuePush(now, waiting.Push, waiting.origin)
 		}
