@@ -15,6 +15,7 @@ const (
 	// A head is requested from a further neighbor after a third of the request timeout, because its delay must stay
 	// within follower.EffectDelay. The slow neighbor then holds up no other for headDistrustDuration.
 	headTimeoutDivisor   = 3
+	maxHeadTimeout       = 400 * time.Millisecond
 	headDistrustDuration = time.Minute
 	// A busy node announces a head on headFanout links at once, and on the others with their next frame.
 	headFanout = 5
@@ -170,7 +171,7 @@ func (gossip *Gossip) exchangeHeads(now clock.Instant, neighbor *link, frame *wi
 			neighbor.status.Height = min(neighbor.status.Height, height) // Only its next Status causes another request.
 			state.firstHeight = min(state.firstHeight, height)
 		}
-		if isUseless || now.Local.Sub(state.requestedAt) > gossip.getRequestTimeout()/headTimeoutDivisor {
+		if isUseless || now.Local.Sub(state.requestedAt) > gossip.getHeadTimeout() {
 			state.distrustedUntil = now.Local.Add(headDistrustDuration)
 		}
 		neighbor.minLatency, state.requestedAt = min(neighbor.minLatency, now.Local.Sub(state.requestedAt)), 0
@@ -234,6 +235,15 @@ func (gossip *Gossip) serveHeads(now clock.Local, neighbor *link, after chain.He
 	gossip.sendAlone(now, neighbor, &wire.Frame{Heads: &reply.CheckpointReply})
 }
 
+// getHeadTimeout is bounded at a node that keeps up with its stripes, because a neighbor can stretch the request timeout by slow replies.
+func (gossip *Gossip) getHeadTimeout() time.Duration {
+	timeout := gossip.getRequestTimeout() / headTimeoutDivisor
+	if len(gossip.stripes) == 0 || !gossip.takesPushes() || gossip.isBacklogged {
+		return timeout
+	}
+	return min(timeout, maxHeadTimeout+extensionFactor*gossip.slotExtension)
+}
+
 // pullHead requests the newer checkpoints from one neighbor, unless a request that may still be answered in time is open.
 func (gossip *Gossip) pullHead(now clock.Local) {
 	gossip.heads.retryAt = clock.Never
@@ -243,7 +253,7 @@ func (gossip *Gossip) pullHead(now clock.Local) {
 	for _, neighbor := range gossip.links {
 		switch state := &neighbor.heads; {
 		case state.requestedAt != 0 && now >= state.distrustedUntil:
-			trustedAt = max(trustedAt, state.requestedAt.Add(timeout/headTimeoutDivisor))
+			trustedAt = max(trustedAt, state.requestedAt.Add(gossip.getHeadTimeout()))
 		case state.requestedAt != 0:
 			distrustedAt = max(distrustedAt, state.requestedAt.Add(timeout))
 		case gossip.mayHaveNewHead(now, neighbor) && (source == nil || state.distrustedUntil < source.heads.distrustedUntil):

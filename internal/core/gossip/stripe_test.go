@@ -355,3 +355,21 @@ func TestDirectoryGetsAStripeInTimeWithoutItsFirstParent(t *testing.T) {
 		t.Errorf("a former directory has %d second parents", count)
 	}
 }
+
+func TestSlowRepliesDoNotLetANeighborHoldUpAHead(t *testing.T) {
+	n := newStripedNetwork(t)
+	n.isChainStopped = true
+	n.run(time.Second)
+	target := n.peers[20]
+	target.replyLatency = maxRequestTimeout
+	liar := target.findLink(n.openScriptedLink(target))
+	status := wire.Status{Epoch: target.Inbox.Chain.Epoch().ID(), Height: n.signer.Next.Height + 1}
+	if target.HandleFrame(n.now, liar.id, &wire.Frame{Status: &status}); liar.heads.requestedAt == 0 {
+		t.Fatal("the head was not requested from the liar")
+	}
+	n.signCheckpoint()
+	n.run(maxHeadTimeout + 4*stepDuration)
+	if height := target.Inbox.Chain.Head().Height; height != status.Height {
+		t.Errorf("the node has height %d; expected %d", height, status.Height)
+	}
+}
