@@ -58,6 +58,14 @@ Again at 624380c9, with stripes and outbound relays, on new seeds:
 | The same with half of the honest desks behind NAT | 5712 | 6 of 2,060 refused, none lost. p99 12.5, 12.4 and 15.6 s |
 | 45% stop at once, without a history or a survey | 5712 | 266 of 820 refused, p99 78 s, about as before. Only a demotion ends that |
 
+With slots of 100 ms, at 48ae8b6c:
+
+| Scenario | Seed | Result |
+|---|---|---|
+| `abandoned.toml` | 5751 | 963 of 963 accepted, p50 2.9 s, p99 7.6 s |
+| `peak.toml` with 24% offline for 300 s on average, at 25 tips/s | 5752 | 967 of 970 accepted, and the senders of the others had stopped. p50 2.8 s, p99 7.0 s |
+| `part-time.toml` | 5753 | 2 of 2,031 refused, none lost, 12 still deferred. p99 8.9 s in the evening, 8.8 s at night and 12.6 s in the morning |
+
 **With half of the desks as relays, the model no longer covers a single tip.** Real desks then warn `too_few_relays` for the night, and take an anonymous tip only with its sender's
 consent. The simulator does not model consent, so these runs stand for senders who give it. By day, with two thirds as relays, none is needed.
 

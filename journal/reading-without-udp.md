@@ -35,6 +35,12 @@ and no estimator covers that. Public tips need nothing new: their node offers th
 
 **`join` tests UDP at the operator's node.** The service's own port may be open only for TCP, so a test there would have failed for every desk of an existing network.
 
+## Measured
+
+Simulated among 400 desks, with half of the honest ones behind NAT and 20% dropping (seed 5741). A desk that started without UDP was ready after about 6 s.
+A running one lost its majority about 3 s after the block, was ready again 6 s later, and had returned to UDP 4 to 10 s after the block's end.
+`udp-blocked.toml` with seed 5742 had no lost, late, repeated or reordered tip in 298,528 deliveries. It refused 60 of 1,049 tips.
+
 ## Wrong guesses
 
 - Directories were first denied proxies, like the operator's node. One that restarted without UDP then broke P1 in the simulator, because it is a desk too. Only its monitoring needs UDP.

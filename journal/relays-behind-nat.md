@@ -100,6 +100,17 @@ and forwarded probes 7 to 11, to 16 probes and replies and 38 cells. A network w
 **Real processes.** `one-machine-nat.toml` ran 60 nodes on 4 cores at 100 tips/s, seed 5731. Linux translated the UDP flows of 24 of them, half symmetrically, with a timeout of 30 s.
 After 35 s, the mappings of a fifth of the ports became invalid. All 5,896 tips were accepted and none was lost, with 3.03 s at the median and 7.49 s at p99. That took about 2.6 cores, so we did not try 200 tips/s.
 
+**With slots of 100 ms.** At b0a82aa8, 70% behind NAT among 1,000 simulated peers at 25 tips/s (seed 5754) had all 1,007 tips accepted, with 5.32 s at the median and 14.4 s at p99.
+41 tips were retried, of which about 34 are deliberate skips, so the p99 is a retry. A first run, which also awaited all deferrals, had not ended 180 s after its load, and was stopped.
+
+The real run was repeated on 2 cores, where a quarter of the translated ports lost their mappings. None lost a tip or delivered one late. The first two overloaded those cores.
+
+| Commit | Nodes, tips/s, seed | Accepted, busy | p50, p99 (s) | Retried | Load |
+|---|---|---|---|---|---|
+| fd35794c | 40, 50, 5755 | 3,003, 0 | 5.19, 22.0 | 24% | 82% of the cores; `relay_host_busy` for 8% of the time |
+| b0a82aa8 | 40, 50, 5755 | 2,974, 29 | 6.69, 29.6 | 52% | `relay_host_busy` for 12% of the time |
+| 32163ea6 | 28, 20, 5756 | 1,171, 0 | 2.44, 7.07 | 3.8% | 52% of the cores |
+
 ## Limits
 
 - At 70%, colluders are 45% of the public relays and of the gateways. They cannot step a clock, but could shift it by a fraction of a second.

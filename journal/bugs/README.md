@@ -139,6 +139,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [A restart just after an epoch without history held tips for up to an hour](discarded-history-prolongs-hold.md)
 - [A tip that awaited a stalled disk left as the stall ended](disk-stall-defers-nothing.md)
 - [A desk on a satellite link never sent a tip](distant-desk-never-sends.md)
+- [Open: distant relays miss their slots](distant-relays-miss-slots.md)
 - [One slow relay made `appoint` skip the handover](distant-relay-defeats-handover.md)
 - [After the only directory was rolled back, every `appoint` failed](diverged-index-blocks-appoint.md)
 - [The documented way to mark a restored snapshot did nothing](documented-stamp-reset-is-ignored.md)

@@ -28,10 +28,26 @@ const (
 
 // A desk that was off for longer than the history gets what it needs from the archive, whatever a minority of the holders does.
 func TestBackfillRestoresWhatADeskHasMissed(t *testing.T) {
-	networktest.RunScenarios(t, []Scenario{{
-		Name: "TenTimesTheHistoryWithFaultyHolders", Run: backfillFromFaultyHolders,
-		Spec: Spec{Relays: 10, Desks: 1, EditParameters: func(parameters *roster.Parameters) { parameters.HistoryS = uint32(shortHistory / second) }},
-	}})
+	shortenHistory := func(parameters *roster.Parameters) { parameters.HistoryS = uint32(shortHistory / second) }
+	networktest.RunScenarios(t, []Scenario{
+		{Name: "TenTimesTheHistoryWithFaultyHolders", Spec: Spec{Relays: 10, Desks: 1, EditParameters: shortenHistory}, Run: backfillFromFaultyHolders},
+		{Name: "WithoutUDP", Spec: Spec{Relays: 6, Desks: 1, EditParameters: shortenHistory}, Run: backfillWithoutUDP},
+	})
+}
+
+func backfillWithoutUDP(network *Network, nodes Group) {
+	desk := nodes[6]
+	nodes.AllowNeedlessGaps()
+	network.CheckNoError(desk.Client.PutWatch(network.Context(), "harbor", "harbor"))
+	desk.Stop()
+	missed := listTip(nodes[5], withText(single, watchedText, 0))
+	time.Sleep(4 * shortHistory)
+	network.Partition(Group{desk}, udp, "drop")
+	desk.Launch()
+	network.WaitUntil(setupTimeout, "the desk has backfilled the tip", func() bool {
+		return desk.HasWarning(client.WarningUDPBlocked) && strings.Contains(desk.Run("backfill", "tail", "--json", "--config", desk.ConfigFile), missed.GetReceipt().ID)
+	})
+	network.Heal()
 }
 
 func withText(submission client.Submission, text string, size int) client.Submission {

@@ -85,11 +85,13 @@ func (checker *Checker) listUnrecordedFaults() (faults []interval) {
 	for _, fault := range checker.plan.Faults {
 		span := interval{fault.At.Duration(), (fault.At + fault.Duration).Duration() + 1}
 		if fault.Kind == scenario.FaultStaleRoster {
-			if span.from -= rosterLead; fault.Duration == 0 {
-				span.until = forever
-			}
+			span.from -= rosterLead
 		}
-		if fault.Kind == scenario.FaultStaleRoster || fault.Kind == scenario.FaultClockStep {
+		isLasting := fault.Kind == scenario.FaultStaleRoster || fault.Kind == scenario.FaultUDPBlock
+		if isLasting && fault.Duration == 0 {
+			span.until = forever
+		}
+		if isLasting || fault.Kind == scenario.FaultClockStep {
 			faults = append(faults, span)
 		}
 	}

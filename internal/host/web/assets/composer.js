@@ -103,6 +103,7 @@ const explanationByFinalState = {
 };
 
 function describeRefusal(error) {
+  if (error.code === 'busy' && error.message.includes('UDP is blocked')) return ['busy', 'Nothing was sent, because this desk’s network blocks UDP.'];
   if (error.code === 'busy') return ['busy', `Nothing was sent. Try again in ${formatCount(error.retryAfterSeconds, 'second')}.`];
   if (error.message.includes('with a secret reserves')) return ['refused', 'The channel has too little left for replies and corrections. Send the tip without them, or in another channel.'];
   return ['refused', describeError(error, { invalid_request: 'This page cannot send in that channel. It may be a public feed, or too many channels are open.' })];
