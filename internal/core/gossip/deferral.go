@@ -47,9 +47,9 @@ func (gossip *Gossip) countStripes(isCounted func(*stripe) bool) (count int) {
 
 // selectPromptLinks runs at each round's deadline, before the stripes' counts are reset. Below about 80 messages
 // in a round, a node cannot tell an empty stripe from a withheld one, and defers nothing.
-func (gossip *Gossip) selectPromptLinks(now clock.Local, hasTrees bool) {
+func (gossip *Gossip) selectPromptLinks(now clock.Local) {
 	isEmpty := func(s *stripe) bool { return s.pushedCount == 0 && !s.isEntryRelay }
-	if hasTrees && gossip.countStripes(isEmpty) >= minFailedStripeCount {
+	if gossip.countStripes(isEmpty) >= minFailedStripeCount {
 		gossip.startRepair(now)
 	}
 	offers := func(l *link) bool {

@@ -55,14 +55,13 @@ func (gossip *Gossip) estimateArrival(neighbor *link, index int) time.Duration {
 	return noRoute
 }
 
-// updateRoutes runs at each round's deadline, so that no change falls between its pushes, and its offers carry the changes.
+// updateRoutes runs at the deadline of each round that an overload does not skip, so that no change falls between its pushes, and its offers carry the changes.
 func (gossip *Gossip) updateRoutes(now clock.Instant) {
 	if gossip.nextUpdateAt = clock.Never; len(gossip.stripes) == 0 {
 		return
 	}
 	gossip.updateLateness(now.Network)
-	ended := gossip.FindNextRound(now.Network.Add(-gossip.getOriginDelay(gossip.FindNextRound(now.Network)) - gossip.deadline - gossip.timetable.RoundDuration()/2))
-	gossip.selectPromptLinks(now.Local, gossip.Availability.HasTrees(gossip.timetable.GetRoundStart(ended), ended))
+	gossip.selectPromptLinks(now.Local)
 	for index := range gossip.stripes {
 		s := &gossip.stripes[index]
 		s.missPenalty -= s.missPenalty / missPenaltyDecayDivisor
@@ -70,10 +69,9 @@ func (gossip *Gossip) updateRoutes(now clock.Instant) {
 		gossip.selectParent(now.Local, index)
 		gossip.selectSecondParent(now.Local, index)
 	}
-	delay := gossip.getOriginDelay(gossip.FindNextRound(now.Network)) + gossip.deadline
-	round := gossip.FindNextRound(now.Network.Add(gossip.timetable.RoundDuration()/4 - delay))
+	round, deadline := gossip.findNextDeadline(now.Network.Add(gossip.timetable.RoundDuration() / 4))
 	gossip.slotExtension = gossip.timetable.GetSlotExtension(round)
-	gossip.updatedAt, gossip.nextUpdateAt = now.Local, gossip.roundUpToAnnounceTick(now.ToLocal(gossip.getReleaseTime(round)).Add(delay))
+	gossip.updatedAt, gossip.nextUpdateAt = now.Local, gossip.roundUpToAnnounceTick(now.ToLocal(deadline))
 }
 
 // updateLateness removes what three quarters of the links share. That comes from failures further up, and would end all routes.

@@ -34,6 +34,8 @@ const (
 	// the stripes over staggerFactor extensions, up to maxStaggerPercent of the time until the next release.
 	staggerFactor     = 6
 	maxStaggerPercent = 75
+	// A release then also has the messages of the skipped rounds. minStaggerPerRound is about the time to upload those of one.
+	minStaggerPerRound = 400 * time.Millisecond
 	// minBusyBodyCount is the least Gossip.recentBodyCount of a busy node.
 	minBusyBodyCount = 20
 	// maxRoundLag bounds the rounds between the emission of a tree and the pushes of its message.
@@ -154,12 +156,32 @@ func (gossip *Gossip) getStagger(round uint64, index int) time.Duration {
 	if extension == 0 || index == 0 {
 		return 0
 	}
-	stride := gossip.Availability.GetStride(gossip.timetable.GetRoundStart(round))
-	if stride == 1 || stride > availability.MaxOverloadStride {
+	stride := time.Duration(gossip.getOverloadStride(round))
+	if stride == 1 {
 		return 0
 	}
-	interval := time.Duration(stride) * gossip.timetable.RoundDuration()
-	return min(staggerFactor*extension, interval*maxStaggerPercent/100) * time.Duration(index) / time.Duration(len(gossip.stripes))
+	total := min(max(staggerFactor*extension, (stride-1)*minStaggerPerRound), stride*gossip.timetable.RoundDuration()*maxStaggerPercent/100)
+	return total * time.Duration(index) / time.Duration(len(gossip.stripes))
+}
+
+// getOverloadStride returns the stride of round, or 1 in a quiet network.
+func (gossip *Gossip) getOverloadStride(round uint64) uint64 {
+	if stride := gossip.Availability.GetStride(gossip.timetable.GetRoundStart(round)); stride <= availability.MaxOverloadStride {
+		return uint64(stride)
+	}
+	return 1
+}
+
+// findNextDeadline returns the first deadline after now of a round that an overload does not skip.
+func (gossip *Gossip) findNextDeadline(now clock.Network) (round uint64, deadline clock.Network) {
+	// The origin follows the release by less than MaxOverloadStride rounds and extensionFactor extensions.
+	lag := gossip.deadline + availability.MaxOverloadStride*gossip.timetable.RoundDuration() + extensionFactor*schedule.MaxSlotExtension
+	for round = gossip.FindNextRound(now.Add(-lag)); ; round++ {
+		deadline = gossip.getReleaseTime(round).Add(gossip.getOriginDelay(round) + gossip.deadline)
+		if deadline > now && round%gossip.getOverloadStride(round) == 0 {
+			return round, deadline
+		}
+	}
 }
 
 // getGuard returns the longest one-way delay, with the error of network time.

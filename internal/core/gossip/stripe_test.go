@@ -373,3 +373,24 @@ func TestSlowRepliesDoNotLetANeighborHoldUpAHead(t *testing.T) {
 		t.Errorf("the node has height %d; expected %d", height, status.Height)
 	}
 }
+
+func TestParentsChangeOnlyBetweenTheRoundsOfAStride(t *testing.T) {
+	n := newStripedNetwork(t)
+	n.isChainStopped = true
+	const stride, releaseCount = availability.MaxOverloadStride, 3
+	n.addBitmap(n.peers, availability.Findings{IssuedAt: n.now.Network.Add(-availability.ActivationDelay), Stride: stride, SlotExtension: 300 * time.Millisecond})
+	n.run(4 * time.Second)
+	observed, updateTimes := n.peers[20], map[clock.Local]bool{}
+	observed.editFrame = func(*wire.Frame) { updateTimes[observed.updatedAt] = true }
+	for count := 0; count < releaseCount; {
+		if n.runUntilRelease(); n.getNextRound()%stride == 0 {
+			n.release(observed, n.signSingles(2*roundMessageCount)...)
+			count++
+		}
+	}
+	n.run(4 * time.Second)
+	n.assertLogEnds(n.peers, releaseCount*2*roundMessageCount)
+	if missCount := n.countEvents(counter.PushMissed); len(updateTimes) > releaseCount+3 || missCount > stripedPeerCount/2 {
+		t.Errorf("%d releases had %d updates of the routes, and %d misses", releaseCount, len(updateTimes), missCount)
+	}
+}
