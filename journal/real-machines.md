@@ -91,3 +91,18 @@ It took 3.6 s at the median and 8.3 s at p99, and lost and refused nothing.
 - 2.7% of the tips needed a retry before the loss, 12% in the 6 s around it, and 4.4% afterwards.
 - **A node received about 1,000 packets a second** with the lost nodes counted, and half of them were fragments and parity of cells. It took 4.8% of a core, and the tunnel 7.6% more. So such a host carries about 4 nodes per core.
 - One host, from which the hypervisor took 48% of its cores, had the last desk of 46% of the tips.
+
+## After the cuts of packets and wake-ups
+
+**Question, written before the runs.** With fewer frames, a cheaper loop and the controller of the hosts' load, do 16 nodes per core carry 200 tips a second within 8 s, and do 25 per core refuse instead of collapsing?
+32,000 nodes need hosts with 8 cores, so a small network of such hosts comes first.
+
+Each row is one run on 32 hosts with 8 cores, and no row lost, repeated or changed a tip. Among 4,096 desks, 0.8% of the first attempts are skipped on purpose, so the p99 is nearly always a retry.
+
+| Build and parameters | Nodes per core | p50, p90, p99 to 99%, s | Retried | Refused; pending 40 s after the load | Node: % of a core, packets a second | Hosts idle |
+|---|---|---|---|---|---|---|
+| 62ec7517 | 16 | 3.8, 4.9, 9.2 | 4.6% | 0; 1 | 3.2, 123 | 28% |
+| The same with `slot_ms = 180` and 16 stripes | 16 | 3.9, 4.4, 9.0 | 1.2% | 0; 0 | 2.9, 109 | 33% |
+| 62ec7517 | 25 | 14.9, 26, 49 | Not counted | 4%; 151 | 2.4 at 140 tips/s, 130 | 16% |
+
+The first controller extended the slots by only 20 to 70 ms and left out 7% of the relays, where 80 ms and no exclusion did better. At 25 per core it oscillated with a period of 20 s, and 139 desks took the overload for their own outage and deferred their tips.

@@ -165,6 +165,8 @@ type Sample struct {
 	Pool PoolCounts `json:"pool"`
 	// SlotExtensionSeconds is the longest that a node's status shows.
 	SlotExtensionSeconds float64 `json:"slot_extension_s,omitzero"`
+	// BusyShare is the highest that an honest node's status shows.
+	BusyShare float64 `json:"busy_share,omitzero"`
 	// CoreTime covers the whole host since the previous sample. It is zero without /proc.
 	CoreTime CoreTime `json:"core_time,omitzero"`
 }

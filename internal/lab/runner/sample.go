@@ -63,6 +63,7 @@ func (run *runner) addStatus(sample *record.Sample, planned scenario.Peer, statu
 		return
 	}
 	sample.SlotExtensionSeconds = max(sample.SlotExtensionSeconds, status.SlotExtensionSeconds)
+	sample.BusyShare = max(sample.BusyShare, status.BusyShare)
 	for _, warning := range status.Warnings {
 		sample.WarningCounts[warning.Code]++
 	}
