@@ -9,6 +9,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [The wait from a release to its acceptance](acceptance-wait.md)
 - [Appointing directories](appointing-directories.md)
 - [An archive of a week, and backfill](archive.md)
+- [A year with a compressed clock](a-year-of-running.md)
 - [Storing checkpoints, and importing an earlier release's log](checkpoint-storage-and-import.md)
 - [Bounding the directories' index](bounded-index.md)
 - [What the checkpoints cost](cost-of-checkpoints.md)

@@ -18,7 +18,7 @@ const (
 	MinPeerCount       = 8
 	MaxSubmissionCount = 2_000_000
 
-	maxSeconds      = 30 * 86_400
+	maxSeconds      = 400 * 86_400
 	maxMilliseconds = 60_000
 	maxUplinkMbit   = 100_000
 	maxZipfExponent = 4
