@@ -113,6 +113,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Where the time goes with one-round trees](time-of-one-round-trees.md)
 - [Where the time goes with stripes](time-with-stripes.md)
 - [Slots of 100 ms](shorter-slots.md)
+- [The hard cases, and why most miss their targets](hard-cases.md)
 - [A rate for each edge, against floods of cells](edge-rates.md)
 - [One-round trees on real machines](real-machines.md)
 - [Admission on saturated hosts](saturated-hosts.md)

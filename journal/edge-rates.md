@@ -6,7 +6,7 @@ Relays cannot tell a flood from cover, and the thinned layers have room for an e
 With [shorter slots](shorter-slots.md), a third of the tips were then retried among 3,000 simulated peers, and the p99 was 20 s.
 
 That attack was not the worst. An edge's limit in one round allows for chance, and is about six times its mean. We wrote `flood-relays`, whose colluders also give each child two cells in every layer.
-Every batch was then full and late, and the losses of eleven layers multiplied: **33 of 579 tips were accepted** within 45 s of the load's end. The monitor saw losses everywhere, and so could exclude nobody.
+Every batch was then full and late, and the losses of eleven layers multiplied: **33 of 579 tips were accepted** within 45 s of the load's end. The monitor saw losses everywhere, and so could not single out the colluders. We did not run it with the longer slots.
 
 ## Options
 
@@ -33,9 +33,10 @@ Single runs with seed 1 in the network of `peak.toml`. They have 1,000 peers, 57
 | `flood-deep` | A p99 of 20 s, among 3,000 | 3.0, 13 s | 23% |
 | `drop` | | 2.9, 7.3 s | 12 tips, of which 11 were skips |
 
-In `peak` among 3,000 peers, all limits together refuse 0.08% of the cells, and about 0.04% without the buckets.
+Among 3,000 peers, the p99 is 25 s under `flood-relays` and 12 s under `flood-deep`. In `peak` there, all limits together refuse 0.08% of the cells, and about 0.04% without the buckets.
 
 ## What remains
 
 Colluders own a fifth of the root cells, and can send all of those to the leaves, where honest desks send a 24th of theirs. That alone is six times the honest load of the deep pools among 50,000 desks, which are
-half as wide for each desk as among 3,000. So floods will be slower there, and no run has measured that. A flood also displaces honest cover from those batches, which the leak budget does not count.
+half as wide for each desk as among 3,000. With that thinning among 1,000 peers, the p99 was 24 s under `flood-deep` and 39 s under `flood-relays`, and no tip was lost.
+**So the target of 15 s holds only for the weaker flood, and not at full size.** A flood also displaces honest cover from those batches, which the leak budget does not count.

@@ -44,6 +44,12 @@ the simulator's sums of two access delays, they had 0.13 and 0.07%. With 6 ms of
 
 If all children are equally far, neither rule gains anything. The relay then adds the missing time to the delay that it reports, and the [extension](../docs/monitor.md#elastic-slots) restores it.
 
+## Results
+
+Among 8,000 simulated peers, with seed 2 and 200 tips/s from uniform senders for 15 s, the median and the p99 were **2.96 and 3.70 s**. Of the 2,975 tips, 13 were retried, and senders had skipped 13. That run includes
+the [edges' rates](edge-rates.md) and later changes of gossip, which took 0.85 s. Among 600 peers with half behind NAT, the change of an epoch did not raise the late cells above 0.3% in any round.
+64 real processes on 4 cores, with this timetable and 12 tips/s, took 2.62 and 3.53 s. Hosts with 16 nodes on a core needed slots of 180 ms, and gain nothing.
+
 ## Not built
 
 The lengths of conversations are calculated, among 50,000 / 1,000 desks. The default has 35.0 / 15.0.
