@@ -96,6 +96,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Gossip's latency against its floor](gossip-latency.md)
 - [Gossip's overhead and latency](gossip-overhead.md)
 - [Stripes: push trees from subscriptions](stripes.md)
+- [Fewer frames per round](frames-per-round.md)
 - [Retries whose cause colluders know](causes-of-retries.md)
 - [Pushing a message while it is rare](gossip-push.md)
 - [Gossip as acknowledged streams of each node's log](gossip-streams.md)

@@ -8,7 +8,7 @@ import (
 	"treecast/internal/format/clock"
 )
 
-// A frame costs both nodes far more than its bytes do. So between busy nodes, offers of pushed messages and bitmaps
+// A frame costs both nodes far more than its bytes do. So while the stripes work, offers of pushed messages and bitmaps
 // ride on the frames that leave anyway, and only a few links get a frame for them (journal/frames-per-round.md).
 const (
 	// A node whose stripes work takes offers at the deadline from promptLinkCount outbound neighbors.
