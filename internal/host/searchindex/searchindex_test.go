@@ -200,6 +200,7 @@ func (store *indexedStore) restoreLog() {
 func TestIndexedSearchEqualsPlainScan(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			runWithIndexedStore(t, seed, func(_ *testing.T, store *indexedStore) {
 				for range 10 {
 					store.appendTexts(1 + store.random.IntN(1200))
