@@ -85,6 +85,20 @@ On hosts that cover alone keeps busy, the simulated share needed over 60 s to re
 **A quarter of all cores taken** from 125 nodes at 130 tips a second, for 40 s (a9d051b1): the stride rose from 2 to 3, and refusals began after 10 s and reached half. At most 882 tips were unlisted.
 Refusals ended within 20 s, and the p99 went from 24 s to 7.9 s in the next 30 s and 6.2 s after that.
 
+## Trees fail before the nodes are busy
+
+Real machines at 25 nodes per core (62ec7517) carried about 130 of 200 tips a second. They lost and delayed nothing, but refused only 4%, from 25 s on, and had a p99 of 49 s. Hops succeeded 90 to 94% of the time from 10 s on, while
+a typical host's busiest node was only 0.33 to 0.59 busy. Their packets wait in a tunnel, which the node's loop does not see, and the failed trees kept a third of the load from arriving.
+
+So on hosts from a busy share of about 0.25 on, the share also keeps the trees' failures at 3%. That lets colluders slow a network whose hosts are that busy, down to that share or to a sixteenth of the capacity. At 16 per core,
+a typical host's busiest node had 0.15 to 0.19. The extension now falls more slowly too, because a fixed 80 ms cut that density's retries from 4.5 to 1.2%.
+
+With both changes, the run with a quarter of the cores taken refused from 5 s on and until 10 s after the end, and 1,476 tips instead of 1,855. Its p99 was 18 s instead of 24 meanwhile,
+but 13 s instead of 6 to 10 in the other phases, when the cores were up to 97% used. The two were not measured apart.
+
+On the real machines, 139 desks deferred their tips, which broke P5. A gap of 3 s between two ticks counted as a pause of the host, whose deferral takes minutes to hours. Under 10 s, and on a host that was busy before, it now counts as an outage of the link,
+because it does not depend on the outbox either. We did not verify that such gaps, and not stalled disks or links, were the cause there.
+
 ## An overload that stops the monitor
 
 290 nodes with the default parameters ran on the same four cores, which cover alone saturates at a stride of 1. They got 120 tips a second for 45 s, and then 15. The monitor shared a core with 64 others, and signed the first tokens.

@@ -23,6 +23,11 @@ const (
 	// of the network's tips, the limit falls toward minBusyShareLimit. No directory can cause refusals on hosts below that.
 	maxUnlistedDuration = 5 * time.Second
 	minBusyShareLimit   = 0.3
+	// Hosts whose packets wait in the kernel lose cells long before their nodes are busy, and the failed trees hide the load. So the
+	// share also keeps those at maxTreeFailure. Colluders can fail trees too, so that counts only from minLossBusyShare to fullLossBusyShare on.
+	maxTreeFailure                      = 0.03
+	treeFailureExponent                 = 0.3
+	minLossBusyShare, fullLossBusyShare = 0.18, 0.28
 )
 
 // HostLoad is what admission needs to know of the hosts.
@@ -60,7 +65,13 @@ func (meter *Meter) updateHostShare(elapsed time.Duration) {
 	hosts, leastRate := &meter.hosts, minLoad*meter.capacity
 	usualPoolShare := min(maxUnlistedDuration.Seconds()*max(meter.rate, leastRate)/float64(max(hosts.PooledCount, 1)), 1)
 	limit := minBusyShareLimit + (hostload.MaxBusyShare-minBusyShareLimit)*usualPoolShare
-	idleRatio := (1 - meter.survey.getBusyShare(hosts.BusyShare)) / (1 - limit)
+	busyShare := meter.survey.getBusyShare(hosts.BusyShare)
+	idleRatio := (1 - busyShare) / (1 - limit)
+	if meter.members.Parameters.HasDecoys() { // The bursts of a plain tree make up for its losses.
+		lossRatio := math.Pow(maxTreeFailure/max(1-hosts.TreeSuccess, 0), treeFailureExponent)
+		weight := min(max((busyShare-minLossBusyShare)/(fullLossBusyShare-minLossBusyShare), 0), 1)
+		idleRatio -= weight * max(idleRatio-lossRatio, 0)
+	}
 	hosts.laggedRate += (meter.rate - hosts.laggedRate) * elapsed.Seconds() / busyShareLag.Seconds()
 	if idleRatio >= 1 {
 		hosts.carriedRate = max(hosts.carriedRate, hosts.laggedRate)

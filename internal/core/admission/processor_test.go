@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"treecast/internal/core/hostload"
+	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
+	"treecast/internal/testutil/rostertest"
 )
 
 // hostCurves give the busy share at a multiple of the rate that the hosts carry at hostload.MaxBusyShare.
@@ -65,6 +68,22 @@ func TestUnlistedTipsCauseRefusalsOnlyOnBusyHosts(t *testing.T) {
 		} else {
 			assertWithin(t, admitted, 199.9, 200.1)
 		}
+	}
+}
+
+func TestFailingTreesCauseRefusalsOnlyOnBusyHosts(t *testing.T) {
+	members := rostertest.NewNetwork(t, 40, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.Fanout, parameters.MergeLayer, parameters.MinCopyCount, parameters.MaxCopyCount = shape.Fanout{8, 1, 1, 1}, 4, 2, 6
+		parameters.TreesPerRound, parameters.MaxBroadcastRate = 250, maxRate
+	}).Roster
+	for _, test := range []struct{ busyShare, treeSuccess, least, most float64 }{{0.15, 0.3, 199.9, 200.1}, {0.3, 0.99, 199.9, 200.1}, {0.3, 0.75, 0, 115}} {
+		n := newHostNetwork(t, 3, func(float64) float64 { return test.busyShare }, 1)
+		for _, meter := range n.meters {
+			meter.SetRoster(members, treeDuration)
+		}
+		n.offer(200, 20)
+		n.treeSuccess = test.treeSuccess
+		assertWithin(t, n.offer(200, 30)[2:], test.least, test.most)
 	}
 }
 

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// MinBusyShare is about the busy share of a node whose shared host uses three quarters of its cores.
+	MinBusyShare = 0.2
 	// SaturatedBusyShare is about the busy share of a node whose shared host has no idle time left.
 	SaturatedBusyShare = 0.45
 	// MaxBusyShare leaves a node time to catch up, and lets a host with half the speed follow if it does not relay.

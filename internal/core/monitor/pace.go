@@ -25,7 +25,9 @@ const (
 	maxTailFactor = 6
 	maxTailExcess = 150 * time.Millisecond
 	// A bitmap removes at most one part in extensionFallDivisor of the extension, so that no round's release overtakes the one before it.
-	extensionFallDivisor = 8
+	// A short extension falls by one unit in each extensionFallInterval, so that it outlasts the calm seconds of busy hosts.
+	extensionFallDivisor  = 16
+	extensionFallInterval = 3 * time.Second
 	// Congestion has begun if the shared delays are congestionFactor times what the slots allowed a few seconds ago. Colluders
 	// can change those only by a factor of about 1.5. The relays report them within congestionDuration.
 	congestionFactor   = 2
@@ -36,8 +38,7 @@ const (
 	strideRiseInterval = 7 * time.Second
 	// On idle hosts it falls by 1 after minStrideFallInterval. On busier ones that takes longer, because it may have to rise again.
 	minStrideFallInterval = 5 * time.Second
-	// The hosts count as busy for busyHostsDuration after they had minBusyHostsShare or a longer stride.
-	minBusyHostsShare = 0.2
+	// The hosts count as busy for busyHostsDuration after they had hostload.MinBusyShare or a longer stride.
 	busyHostsDuration = 30 * time.Second
 	// A relay on a saturated host is overloaded if its busy share exceeds the shared one by overloadMargin.
 	// It stays left out for overloadDuration after that, because the exclusion itself relieves it.
@@ -50,7 +51,7 @@ const (
 // strideBusyShares has the shared busy share from which the stride exceeds 1 and 2. Below the first, longer slots delay a tip less.
 var strideBusyShares = [availability.MaxOverloadStride - 1]float64{hostload.SaturatedBusyShare, 0.55}
 
-// pace is the state from which the stride follows.
+// pace is the state from which the stride and the slot extension follow.
 type pace struct {
 	// busyAt is the last time at which the broadcast rate was high or unknown.
 	busyAt clock.Local
@@ -60,6 +61,7 @@ type pace struct {
 	overloadStride      int
 	raisedAt, updatedAt clock.Local
 	fallCredit          time.Duration
+	extensionLoweredAt  clock.Local
 	// Until hostsBusyUntil, bitmaps have availability.Findings.AreHostsBusy.
 	hostsBusyUntil clock.Local
 }
@@ -101,7 +103,10 @@ func (monitor *Monitor) computeSlotExtension(now clock.Instant) (extension, shar
 	tail := getQuantile(listReports(monitor, func(relay roster.Index) bool { return monitor.isInPools(now.Local, relay) }, getScheduling), tailQuantile)
 	tailExcess := min(max(tail-scheduling, 0), (maxTailFactor-1)*scheduling, maxTailExcess)
 	shared = min(max(time.Duration(extensionFactor*float64(delay-guard)), delay-guard), schedule.MaxSlotExtension)
-	least := present - max(present/extensionFallDivisor, wire.DelayUnit)
+	least := present - (present / extensionFallDivisor).Truncate(wire.DelayUnit)
+	if now.Local.Sub(monitor.pace.extensionLoweredAt) >= extensionFallInterval {
+		least, monitor.pace.extensionLoweredAt = min(least, present-wire.DelayUnit), now.Local
+	}
 	return min(max(shared+tailExcess, least, 0), schedule.MaxSlotExtension), max(shared, 0)
 }
 
@@ -159,7 +164,7 @@ func (monitor *Monitor) updateStride(instant clock.Instant, busyShare float64) i
 	if tracker := monitor.Availability; tracker.IsMonitorOverloaded(instant.Network) || state.updatedAt == 0 && tracker.GetActive(instant.Network).AreHostsBusy() {
 		state.overloadStride, state.fallCredit = min(tracker.GetStride(instant.Network), availability.MaxOverloadStride), 0
 	}
-	if busyShare >= minBusyHostsShare || state.overloadStride > 1 {
+	if busyShare >= hostload.MinBusyShare || state.overloadStride > 1 {
 		state.hostsBusyUntil = now.Add(busyHostsDuration)
 	}
 	elapsed := min(now.Sub(state.updatedAt), maxTickInterval)

@@ -39,14 +39,17 @@ func TestSlotsAreExtendedOnlyForMoreRelaysThanTheFaultBound(t *testing.T) {
 	}
 	f.reportDelays(0, 0)
 	// Each of the 11 extended slots of the default tree shortens it, and a round lasts about 1 s.
-	for range 30 {
+	for second := range 120 {
 		previous := f.getBitmap().SlotExtension()
 		if f.run(1); previous-f.getBitmap().SlotExtension() > time.Second/11 {
 			t.Errorf("the extension fell from %v to %v in one bitmap", previous, f.getBitmap().SlotExtension())
 		}
+		if second == 29 && (previous < 80*time.Millisecond || previous > 120*time.Millisecond) {
+			t.Errorf("the extension is %v 30 s after the delays; expected 80 to 120 ms", previous)
+		}
 	}
 	if f.getBitmap().SlotExtension() != 0 {
-		t.Errorf("the extension is %v 30 s after the delays; expected 0", f.getBitmap().SlotExtension())
+		t.Errorf("the extension is %v 2 minutes after the delays; expected 0", f.getBitmap().SlotExtension())
 	}
 }
 

@@ -39,6 +39,8 @@ type Conditions struct {
 	ArrivalProbability float64
 	// AdmissionProbability applies to submissions, and a later fall of it to the start of bursts.
 	AdmissionProbability float64
+	// IsHostBusy: this node has been waiting for a core in the last seconds.
+	IsHostBusy bool
 	// HostRefusalShare of the submissions is refused because the relays' hosts are saturated.
 	HostRefusalShare float64
 	// RetrySpread, if it exceeds 1, divides that probability for the bursts after the first.

@@ -67,6 +67,28 @@ func TestReleaseAfterAShortOutageOfTheHostDoesNotShowWhenTheNodeReturned(t *test
 	}
 }
 
+func TestShortWaitForABusyHostIsAnOutageOfTheLink(t *testing.T) {
+	t.Parallel()
+	f, busy := newLongLivedFixture(t), ready
+	busy.IsHostBusy = true
+	f.SetRoster(rostertest.NewNetwork(t, 100, func(parameters *roster.Parameters, _ []roster.Member) {
+		*parameters = roster.NewDefaultParameters(40_000)
+	}).Roster.SimulateAsLarge(40_000))
+	sampleLongest := func(before, after sender.Conditions, resumeRound int) int {
+		return slices.Max(f.sampleDeferrals(outbox.Submission{Payload: tip}, func(f *fixture, resumeRound int) {
+			f.SetConditions(before)
+			outages["suspend"](f, resumeRound)
+			f.SetConditions(after)
+		}, resumeRound))
+	}
+	if longest := sampleLongest(busy, busy, 6); longest > returnSpreadRounds/10 {
+		t.Errorf("a wait of 6 s defers a tip by up to %d s; expected at most %d", longest, returnSpreadRounds/10)
+	}
+	if shortest := min(sampleLongest(busy, busy, 14), sampleLongest(ready, busy, 6)); shortest < returnSpreadRounds/2 {
+		t.Errorf("a long pause, or one of an idle host, defers a tip by at most %d s; expected up to %d", shortest, returnSpreadRounds)
+	}
+}
+
 func TestOutageOfTheHostReplacesTheDeferralOfALinkOutage(t *testing.T) {
 	t.Parallel()
 	f := newLongLivedFixture(t)

@@ -42,6 +42,8 @@ type uptime struct {
 	state uptimeState
 	// isHostAffected: since the node was last available, it has started, been paused or had a failing disk. Any other outage is one of its link.
 	isHostAffected bool
+	// wasHostBusy is Conditions.IsHostBusy at the last Tick, so no pause can cause it.
+	wasHostBusy bool
 	// observedAt is the time of the last Tick.
 	observedAt clock.Instant
 	// resumedAt is the end of the latest outage, visible or not.
@@ -78,7 +80,11 @@ func (sender *Sender) followUptime(now clock.Instant) {
 	u, isPaused := &sender.uptime, now.Local.Sub(sender.tickedAt) > maxTickInterval
 	silentDuration := measureInterval(u.heardAt, now)
 	isVisible := u.heardAt == clock.Instant{} || silentDuration > MinVisibleOutage
-	u.isHostAffected = u.isHostAffected || sender.conditions.IsDiskFailing || measureInterval(u.observedAt, now) > MinVisibleOutage
+	// Like an outage of the link, a short wait for a busy host's cores does not depend on the outbox. A suspension stops local time.
+	gap := measureInterval(u.observedAt, now)
+	isWait := u.wasHostBusy && gap <= maxTickInterval && gap-now.Local.Sub(u.observedAt.Local) < time.Second
+	u.isHostAffected = u.isHostAffected || sender.conditions.IsDiskFailing || gap > MinVisibleOutage && !isWait
+	u.wasHostBusy = sender.conditions.IsHostBusy
 	sender.tickedAt, u.observedAt = now.Local, now
 	if !sender.conditions.isAvailable(now.Local) {
 		u.recordAbsence(isVisible)
