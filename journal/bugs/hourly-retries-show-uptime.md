@@ -12,4 +12,7 @@ So a budget would fail the tip a few hours into an overload, and a lost tip rank
 
 Colluders can also lower the count of arrivals to its floor, by making hops look unreliable. [That run](retries-name-sender.md) named 2.0% (3.5), which keeps P4.
 
+With one-round trees, the bursts before the hourly ones matter too. They [come every 5 minutes](retries-name-sender.md) once the budget is spent, and each gave the strongest attack 0.04 nats among 260 peers.
+So a tip that the leaves shed for over about 20 minutes exceeds P4 in the smallest networks. By calculation, that takes over an hour among 1,000 desks.
+
 Expected failure: `TestHourlyRetriesStayWithinTheLeakBudget`.

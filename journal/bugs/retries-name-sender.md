@@ -19,6 +19,18 @@ was rejected because slowing it suffices.
 
 **Cost.** Such a tip can leave up to an hour after the fault has ended.
 
+**One-round trees made 120 far too many.** A colluding leaf counts the copies, so an arrival now reveals nearly as much as a tip of a channel, and no scenario had combined many bursts with the strongest attack.
+Among 260 peers, **it named 19% (25.6) after 40 bursts**, which take 3 minutes. Colluders that only relay named 1.1%.
+
+| Rule | Named after 10 minutes in `shed-tips.toml` |
+|---|---|
+| Hourly bursts from the channel's length on | Not run. Seven shed attempts would cost an hour, and then the renewal |
+| The delay doubles with each burst from two thirds of that length on | 5.5% (8.3) of 364 |
+| **It quadruples from two arrivals below that length on,** up to 5 minutes | 2.6% (3.7) of 1,079, on six seeds that include those two |
+
+A tip then waits up to three times as long as the leaves have shed it, and at most 5 minutes. The twelve bursts of each further hour [still add up](hourly-retries-show-uptime.md).
+Test: `TestShedTipHasAboutAsManyAttemptsAsAChannel`.
+
 **The long test was lost, and is back.** `many-retries.toml` had been cut from 200 failed bursts to 12, and an independent review objected. Against relaying colluders, the hourly limit now
 ends such a run. `long-retries.toml` has the 200 bursts again, with `selective` colluders and no directory, which lower the count of arrivals so that the sender does not slow down. They named 12 of 600 senders.
 At the count's floor a tip has about 420 bursts in a day. With that many, the hourly limit disabled and another seed, they also named 12 of 600 (at most 3.5%).

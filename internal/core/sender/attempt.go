@@ -130,6 +130,9 @@ func (t *tip) startBurst(attemptCount int) {
 	t.burst, t.burstCount = burst{size: attemptCount}, t.burstCount+1
 	t.burstStartedAt, t.sharers, t.IsCancellable = t.tickedAt, nil, false
 	share := computeSeriesShare(t.Roster.Parameters, max(attemptCount, 1))
+	if t.hasSpentPromptArrivals() {
+		share = spentSeriesCount
+	}
 	t.seriesCount += share
 	if !t.conditions.IsBeyondFaultBound {
 		t.recoveredSeriesCount += share

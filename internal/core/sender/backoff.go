@@ -20,7 +20,12 @@ const (
 	maxSeriesBurstCount = 64
 	maxRetryDelay       = 5 * time.Minute
 	maxDoublingCount    = 16
-	// maxArrivalCount leaves room within P4 for a day of hourly bursts (journal/bugs/retries-name-sender.md).
+	// An arrival at the leaves reveals nearly as much as a tip of a channel. So once they are within reservedArrivalCount of the longest
+	// channel, and at least minPromptArrivalCount, each burst counts as spentSeriesCount series (journal/bugs/retries-name-sender.md).
+	reservedArrivalCount  = 2
+	minPromptArrivalCount = 4
+	spentSeriesCount      = 2
+	// Beyond maxArrivalCount, the delay is throttleInterval, and a message is not renewed.
 	maxArrivalCount = 120
 	// throttleInterval is the time between the bursts of a tag beyond maxArrivalCount.
 	throttleInterval = time.Hour
@@ -38,6 +43,13 @@ func computeRetryDelay(parameters roster.Parameters, seriesCount float64) time.D
 	delay := roster.ToDuration(parameters.RetryDelayMs)
 	doublingCount := int(min(max(math.Ceil(seriesCount)-1, 0), maxDoublingCount))
 	return max(delay, min(delay<<doublingCount, maxRetryDelay))
+}
+
+// hasSpentPromptArrivals reports whether the leaves have probably shed or refused t as often as P4 permits.
+func (t *tip) hasSpentPromptArrivals() bool {
+	budget := t.Roster.GetChannelBudget()
+	return t.Roster.IsLarge() && !budget.HasWeakTrees && !budget.HasTooFewRelays &&
+		t.ArrivalCount >= max(float64(t.Roster.GetChannelLimit())-reservedArrivalCount, minPromptArrivalCount)
 }
 
 // countArrivals charges the whole burst that t begins, so that a crash during it loses no count.

@@ -41,3 +41,15 @@ func TestRestartsGiveABroadcastWithManyArrivalsFewBursts(t *testing.T) {
 		t.Errorf("it had %d attempts in 10 minutes; expected at most one burst", count)
 	}
 }
+
+// The strongest attack named a fifth of the senders whose tips the leaves had shed 40 times, which took 3 minutes.
+func TestShedTipHasAboutAsManyAttemptsAsAChannel(t *testing.T) {
+	f, conditions := newMergingFixture(t), ready
+	conditions.BurstSize, conditions.ArrivalProbability = 1, 1
+	f.SetConditions(conditions)
+	shed := f.submit("")
+	f.runUntil(f.round + roundsPerHour/6)
+	if count, limit := len(f.attemptRounds[shed.ID()]), int(f.Roster.GetChannelLimit()); count < limit*2/3 || count > limit*4/3 {
+		t.Errorf("it had %d attempts in 10 minutes; expected within a third of %d", count, limit)
+	}
+}

@@ -57,14 +57,14 @@ func TestInlineFaultRefusesAKeyOfAnotherKind(t *testing.T) {
 	}
 }
 
-// Some of them do not demand recovery, which would await deferrals of hours.
+// Some of them do not demand recovery, which would await deferrals of hours. Only those whose leaves release nothing may leave other tips pending.
 func TestAnonymityScenariosAllowNoStuckTips(t *testing.T) {
 	paths, err := filepath.Glob("../../../scenarios/anonymity/*.toml")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found no scenario (error: %v)", err)
 	}
 	for _, path := range paths {
-		if loaded, err := Load(path, Overrides{}); err != nil || loaded.AllowsPending {
+		if loaded, err := Load(path, Overrides{}); err != nil || loaded.AllowsPending && loaded.Control.FailedBurstCount < 200 {
 			t.Errorf("%s has allow_pending (error: %v)", path, err)
 		}
 	}
