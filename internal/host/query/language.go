@@ -1,7 +1,11 @@
 package query
 
 import (
+	"bytes"
 	"fmt"
+	"runtime"
+	"strings"
+	"unicode"
 
 	"github.com/RadhiFadlillah/whatlanggo"
 )
@@ -26,12 +30,19 @@ func parseLanguage(code string) (Query, error) {
 	return Query{}, fmt.Errorf("the language %.20q is unknown; expected a code such as lang:en or lang:spa, or put the word in quotation marks", code)
 }
 
-// getLanguage costs about as much as NewDocument, once.
+// getLanguage costs as much as about twenty calls of NewDocument, once.
 func (document *Document) getLanguage() language {
 	document.languageOnce.Do(func() {
-		detected, confidence := detectLanguage(document.payload[:min(len(document.payload), languageSampleSize)])
-		if document.language = detected; confidence <= minLanguageConfidence {
+		runtime.Gosched() // A node has one processor, and its relay must not wait for a run of detections.
+		sample := string(bytes.ToValidUTF8(document.payload[:min(len(document.payload), languageSampleSize)], []byte(" ")))
+		isKana := func(character rune) bool { return unicode.In(character, unicode.Hiragana, unicode.Katakana) }
+		switch detected := whatlanggo.Detect(sample); {
+		case detected.Confidence <= minLanguageConfidence:
 			document.language = unknownLanguage
+		case detected.Lang == whatlanggo.Cmn && strings.ContainsFunc(sample, isKana): // The library takes the most frequent script.
+			document.language = whatlanggo.Jpn
+		default:
+			document.language = detected.Lang
 		}
 	})
 	return document.language
