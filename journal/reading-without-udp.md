@@ -46,6 +46,7 @@ A running one lost its majority about 3 s after the block, was ready again 6 s l
 - Directories were first denied proxies, like the operator's node. One that restarted without UDP then broke P1 in the simulator, because it is a desk too. Only its monitoring needs UDP.
 - We assumed that a node which is not ready sends no cover. It does, so a blocked desk would have sent 0.7 Mbit/s into its firewall for ever. Its relay now stops.
 - The operator's node does not run before the first roster, so the first three relays were told that UDP is blocked. It now answers while it waits.
+- A proxy first passed on every reply with a valid route. One relay could then use up the 600 packets a second that a desk reads from each honest proxy. An independent review found that, and a proxy now passes one reply for each probe.
 
 ## Limits
 

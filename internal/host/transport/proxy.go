@@ -14,6 +14,7 @@ import (
 
 	"treecast/internal/core/gossip"
 	"treecast/internal/core/proxy"
+	"treecast/internal/core/recent"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
 	"treecast/internal/host/wait"
@@ -37,21 +38,49 @@ type proxyKey struct {
 	isDialed bool
 }
 
+// probeKey pairs a reply with its probe on one connection.
+type probeKey struct {
+	nonce           uint64
+	target, gateway roster.Index
+}
+
+func newProbeKey(nonce uint64, forwarding *wire.Forwarding) probeKey {
+	return probeKey{nonce, forwarding.Target, forwarding.Proxying.Gateway}
+}
+
 type proxyConnection struct {
 	proxyKey
 	isGuest bool
 	unsent  chan wire.Packet
+	// isUnanswered has the peer's latest probes. Only the caller of Receive and SendPacket uses it.
+	isUnanswered recent.Map[probeKey, bool]
 	// lifetime ends with cancel.
 	lifetime context.Context
 	cancel   context.CancelFunc
+}
+
+// takeReplyPermit reports whether reply is the first to a probe of the peer. Any relay
+// could otherwise use up the connection's proxyPacketRate, and so delay the others' replies.
+func (connection *proxyConnection) takeReplyPermit(reply *wire.ProbeReply) bool {
+	key := newProbeKey(reply.Nonce, reply.Forwarding)
+	isUnanswered, _ := connection.isUnanswered.Get(key)
+	if isUnanswered {
+		connection.isUnanswered.Set(key, false)
+	}
+	return isUnanswered
+}
+
+type proxyArrival struct {
+	connection *proxyConnection
+	packet     wire.Packet
 }
 
 // proxyTable holds the proxy connections, oldest first.
 type proxyTable struct {
 	mutex       sync.Mutex
 	connections []*proxyConnection
-	// arrivals has the sender in To. Connections take turns once it is full.
-	arrivals chan wire.AddressedPacket
+	// Connections take turns once arrivals is full.
+	arrivals chan proxyArrival
 }
 
 func (table *proxyTable) find(key proxyKey) *proxyConnection {
@@ -66,6 +95,7 @@ func (table *proxyTable) find(key proxyKey) *proxyConnection {
 // add replaces the connection with the same key, and a guest replaces the oldest guest beyond the limit. Call remove in the end.
 func (table *proxyTable) add(ctx context.Context, key proxyKey, isGuest bool) *proxyConnection {
 	added := &proxyConnection{proxyKey: key, isGuest: isGuest, unsent: make(chan wire.Packet, proxyQueueCapacity)}
+	added.isUnanswered.Capacity = 2 * proxyQueueCapacity // A burst, and the rate until a probe's timeout.
 	added.lifetime, added.cancel = context.WithCancel(ctx)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -98,7 +128,7 @@ func (transport *Transport) sendProxied(to roster.Index, packet wire.Packet) {
 		connection = transport.proxies.add(transport.lifetime, key, false)
 		transport.goroutines.Go(func() { transport.dialProxy(connection) })
 	}
-	if connection == nil || len(connection.unsent) == proxyQueueCapacity {
+	if connection == nil || len(connection.unsent) == proxyQueueCapacity || !key.isDialed && !connection.takeReplyPermit(packet.ProbeReply) {
 		transport.counters.add(PacketsDroppedUnroutable, 1)
 		return
 	}
@@ -182,7 +212,7 @@ func (transport *Transport) readProxied(ctx context.Context, connection *proxyCo
 			return
 		}
 		select {
-		case transport.proxies.arrivals <- wire.AddressedPacket{To: connection.peer, Packet: packet}:
+		case transport.proxies.arrivals <- proxyArrival{connection, packet}:
 		case <-ctx.Done():
 		}
 	}
@@ -191,10 +221,14 @@ func (transport *Transport) readProxied(ctx context.Context, connection *proxyCo
 // receiveProxied passes the packets that have arrived on proxy connections to handler.
 func (transport *Transport) receiveProxied(handler Handler) {
 	for socket, count := transport.packets, len(transport.proxies.arrivals); count > 0; count-- {
-		if arrived := <-transport.proxies.arrivals; arrived.Packet.HasFalseTag(socket.self, socket.sealer.ComputeTag) {
+		arrived := <-transport.proxies.arrivals
+		if probe := arrived.packet.Probe; probe != nil {
+			arrived.connection.isUnanswered.Set(newProbeKey(probe.Nonce, probe.Forwarding), true)
+		}
+		if arrived.packet.HasFalseTag(socket.self, socket.sealer.ComputeTag) {
 			transport.counters.add(DatagramsDroppedUnauthenticated, 1)
 		} else {
-			handler.HandlePacket(arrived.To, arrived.Packet)
+			handler.HandlePacket(arrived.connection.peer, arrived.packet)
 		}
 	}
 }

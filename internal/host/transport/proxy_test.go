@@ -27,12 +27,44 @@ func TestProxyPassesRepliesButCannotChangeThem(t *testing.T) {
 	changed := *reply.ProbeReply
 	changed.Time.Network++
 	proxy.SendPacket(nonRelay, wire.Packet{ProbeReply: &changed})
+	desk.SendPacket(0, newProxiedProbe(nonRelay)) // Each probe permits one reply.
+	receiveEvent(t, proxy.received)
 	proxy.SendPacket(nonRelay, reply)
 	if arrived := receiveEvent(t, desk.received); probe.from != nonRelay || arrived.from != 0 || arrived.packet.ProbeReply.Time != reply.ProbeReply.Time {
 		t.Errorf("the probe is from %d, and the first reply is %+v from %d", probe.from, arrived.packet.ProbeReply, arrived.from)
 	}
 	if counts := desk.GetCounts(); counts[DatagramsSent]+counts[DatagramsReceived] > 0 {
 		t.Error("the desk has used datagrams")
+	}
+}
+
+// A desk reads proxyPacketRate packets per second from a connection, so further replies would displace the honest ones.
+func TestProxyPassesOneReplyPerProbe(t *testing.T) {
+	network := newNetwork(t)
+	proxy, desk := startPeer(t, newConfig(network, 0)), startPeer(t, newConfig(network, nonRelay))
+	sendProbe := func(nonce uint64) {
+		desk.SendPacket(0, wire.Packet{Probe: &wire.Probe{Nonce: nonce, Forwarding: &wire.Forwarding{Prober: nonRelay, Proxying: &wire.Proxying{}}}})
+		receiveEvent(t, proxy.received)
+	}
+	sendReply := func(nonce uint64, target, gateway roster.Index) {
+		forwarding := &wire.Forwarding{Prober: nonRelay, Target: target, Proxying: &wire.Proxying{Gateway: gateway}}
+		proxy.SendPacket(nonRelay, wire.Packet{ProbeReply: &wire.ProbeReply{Nonce: nonce, Forwarding: forwarding}})
+	}
+	sendProbe(7)
+	sendProbe(8)
+	sendReply(6, 0, 0)
+	sendReply(7, 1, 0)
+	sendReply(7, 0, 1)
+	sendReply(7, 0, 0)
+	sendReply(7, 0, 0)
+	sendReply(8, 0, 0)
+	for _, expected := range []uint64{7, 8} {
+		if reply := receiveEvent(t, desk.received).packet.ProbeReply; reply.Nonce != expected || reply.Forwarding.Proxying.Gateway != 0 {
+			t.Errorf("the desk got the nonce %d through the gateway %d; expected %d through 0", reply.Nonce, reply.Forwarding.Proxying.Gateway, expected)
+		}
+	}
+	if count := proxy.GetCounts()[PacketsDroppedUnroutable]; count != 4 {
+		t.Errorf("the proxy has dropped %d replies; expected 4", count)
 	}
 }
 

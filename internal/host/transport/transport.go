@@ -88,7 +88,7 @@ func Listen(ctx context.Context, config Config) (*Transport, error) {
 		return nil, err
 	}
 	transport := &Transport{identity: identity, outcomes: make(chan handshakeOutcome, maxHandshakeCount)}
-	transport.proxies.arrivals = make(chan wire.AddressedPacket, proxyQueueCapacity)
+	transport.proxies.arrivals = make(chan proxyArrival, proxyQueueCapacity)
 	self := config.Roster.Member(config.Self)
 	address := chooseListenAddress(self, config.ListenAddress)
 	connection, err := retryBind(ctx, func() (*net.UDPConn, error) {
