@@ -20,7 +20,9 @@ type Notice struct {
 // NoticeList has the notices that are neither withdrawn nor expired at NetworkTime, oldest first.
 type NoticeList struct {
 	Notices []Notice `json:"notices"`
-	// Revision rises with each change, and is at least the ID of each notice. It is 0 until the node has heard of one.
+	// KeySerial rises with each new signing key, whose lists replace all earlier ones whatever their Revision.
+	KeySerial uint64 `json:"key_serial"`
+	// Revision rises with each change, and is at least the ID of each notice. Both are 0 until the node has heard of a list.
 	Revision    uint64    `json:"revision"`
 	NetworkTime time.Time `json:"network_time"`
 }

@@ -17,6 +17,10 @@ Once the operator has posted a notice, each new link carries 184 bytes in each d
 Lists are ordered by their signing key's last serial and then by time, so a new key outranks whatever a thief has numbered. A restored backup
 forgets its notices, because a new key would otherwise revive withdrawn ones.
 
+An independent review found that a thief's notice outlasted the new key in three ways. An operator without notices signed no list, so desks showed it until
+the next roster. `forward` posted no withdrawal if its ID exceeded the new list's number. And once a user had collapsed it, the inbox collapsed every notice with a lower ID.
+A new key now always signs a list, and neither reader compares the IDs of two keys.
+
 The first end-to-end run found that a node which stopped within 5 s of a new list had not stored it. It now also stores the list when it stops.
 
 ## Names
@@ -31,5 +35,5 @@ The operator already certified names for signed questions. A *byline* carries th
 - **There is no command to rename a desk.** A certificate ends only with a key, so the old name would stay valid. A revocation and a new invitation rename it.
 - **A signed tip takes no secret or keyring,** which would list the name beside anonymous tips. The inbox cannot send one, so no click names a sender.
 
-`invite` refuses a name with the skeleton (Unicode TS 39) of another desk's. The library's table is of Unicode 13, and costs every process 0.3 ms and 218 kB of heap at its start.
+`invite`, and `rotate` for a revoked desk, refuse a name with the skeleton (Unicode TS 39) of another desk's. The library's table is of Unicode 13, and costs every process 0.3 ms and 218 kB of heap at its start.
 Names that earlier releases have stored are not checked, and `desk:` tells them apart, because it ignores only letter case.

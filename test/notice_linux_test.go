@@ -121,6 +121,7 @@ func TestNoticesAndSignedFeeds(t *testing.T) {
 	if *screenshotPath != "" {
 		checkNoError(t, os.WriteFile(*screenshotPath, runAction(phone, chromedp.CaptureScreenshot()), 0o600))
 	}
+	phone.activateControl(".operator-notice summary")
 	waitForChat("Signed by the network's operator: notice-" + noticeID + "\n│ Upgrade by ＜b＞Friday")
 	north.WaitForOutput(noticeID+" from the operator", "notices")
 	admin.Stop()
@@ -153,6 +154,10 @@ func TestNoticesAndSignedFeeds(t *testing.T) {
 	network.WaitForHealth("the new signing key is in use", func(health operator.Health) bool { return health.PublishedSerial >= 1_000_000 })
 	reader.WaitForStatus("it uses the new signing key", func(status client.Status) bool { return status.RosterSerial >= 1_000_000 })
 	waitForNotices(reader, noticeText)
+	laterID := strings.TrimSuffix(strings.Fields(admin.Run("operator", "notice", "post", "A later notice."))[2], ".")
+	phone.waitForText(".operator-notice[open] p", "A later notice.")
+	phone.checkCount(".operator-notice[open]", 1)
+	admin.Run("operator", "notice", "withdraw", laterID)
 	admin.Run("operator", "notice", "post", "--expires", "1s", "A short notice.")
 	admin.Run("operator", "notice", "withdraw", noticeID)
 	waitForChat("Withdrawn by the network's operator: notice-" + noticeID)

@@ -168,6 +168,11 @@ func (operator *Operator) reinvite(invitee Invitee, lifetime time.Duration) (res
 		if err := registry.checkKeyIsKnown(result.Desk); err != nil {
 			return err
 		}
+		if result.IsRevoked { // Its name was free meanwhile.
+			if err := registry.reserveName(result.Name); err != nil {
+				return err
+			}
+		}
 		invitee.applyTo(result.Desk)
 		result.Invitation, result.IsUnconfirmed, result.IsUnprinted = registry.drawInvitation(), false, false
 		result.HasCancelled = result.canBeAdmitted(time.Now())

@@ -20,7 +20,7 @@ func listSkeletons(name string) [2]string {
 	return [...]string{confusables.Skeleton(foldName(visible)), foldName(confusables.Skeleton(visible))}
 }
 
-// reserveName refuses a new desk's name that looks like that of a desk which is not revoked, because readers trust certified names.
+// reserveName refuses a new or returning desk's name that looks like that of a desk which is not revoked, because readers trust certified names.
 func (registry *registry) reserveName(name string) error {
 	if registry.namesBySkeleton == nil {
 		desks, err := registry.listDesks()

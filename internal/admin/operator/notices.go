@@ -21,7 +21,7 @@ const (
 
 // NoticeBoard is the content of the next roster.NoticeList.
 type NoticeBoard struct {
-	// Number is 0 until the first change, and again after a restoration. The service then signs no list.
+	// Number is 0 until the first change, and again after a restoration.
 	Number  uint64          `json:"number"`
 	Notices []roster.Notice `json:"notices,omitempty"`
 }
@@ -88,12 +88,13 @@ func (operator *Operator) changeNotices(change func(board *NoticeBoard, now cloc
 	})
 }
 
-// announceNotices keeps passing the list to the operator's node, which may restart. A new signing key signs it again.
+// announceNotices keeps passing the list to the operator's node, which may restart. A new signing key signs it
+// again, even if it is empty, so that a thief's notices end before the next roster.
 func (server *server) announceNotices(ctx context.Context, lists chan<- *roster.NoticeList) {
 	var list *roster.NoticeList
 	for wait.SleepAligned(ctx, noticePollInterval) == nil {
 		network := server.operator.loadedNetwork.Load()
-		if network.Board.Number == 0 || network.IsRestored {
+		if network.Board.Number == 0 && network.MinSerial == 0 || network.IsRestored {
 			continue
 		}
 		if version := (roster.NoticeListVersion{MaxSerial: network.Delegation.MaxSerial, Number: network.Board.Number}); version.Replaces(list) {

@@ -2,8 +2,10 @@ package operator
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"treecast/internal/format/roster"
@@ -51,4 +53,25 @@ func TestNewNameMustNotLookLikeAnother(t *testing.T) {
 	f.invite("Radio Illimaní", time.Hour)
 	checkNoError(t, f.Revoke([]string{"Radio Illimani"}))
 	f.invite("Radio lllimani", time.Hour)
+	_, err = f.Rotate("Radio Illimani", time.Hour)
+	checkError(t, err, "looks like")
+}
+
+func TestNewSigningKeyReplacesAThiefsNoticesAtOnce(t *testing.T) {
+	f := newFixture(t)
+	synctest.Test(t, func(t *testing.T) {
+		network, err := f.ReadNetwork()
+		checkNoError(t, err)
+		forged, err := network.getSigner().SignNoticeList(math.MaxUint64, []roster.Notice{{Text: "forged"}})
+		checkNoError(t, err)
+		lists := make(chan *roster.NoticeList, 1)
+		go f.createServer().announceNotices(t.Context(), lists)
+		advanceTime(2 * noticePollInterval)
+		require.Equal(t, "list count under the first key", len(lists), 0)
+		checkNoError(t, f.RotateSigningKey(f.GetOperatorKeyFile()))
+		advanceTime(2 * noticePollInterval)
+		if len(lists) == 0 || !(<-lists).Replaces(forged) {
+			t.Error("the service announces no list that replaces the forged one")
+		}
+	})
 }

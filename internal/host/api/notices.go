@@ -24,7 +24,7 @@ func (handler *handler) serveNotices(writer http.ResponseWriter, request *http.R
 	}
 	list := client.NoticeList{Notices: ConvertNotices(status.Notices.ListCurrent(status.Time.Network)), NetworkTime: convertTime(status.Time.Network)}
 	if status.Notices != nil {
-		list.Revision = status.Notices.Number
+		list.KeySerial, list.Revision = status.Notices.MaxSerial, status.Notices.Number
 	}
 	writeJSON(writer, http.StatusOK, list)
 	return nil

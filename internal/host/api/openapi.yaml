@@ -447,10 +447,11 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [notices, revision, network_time]
+                required: [notices, key_serial, revision, network_time]
                 properties:
                   notices: {$ref: "#/components/schemas/Notices"}
-                  revision: {type: integer, description: "Rises with each change, and is at least the id of each notice. It is 0 until the node has heard of one."}
+                  key_serial: {type: integer, description: "Rises with each new signing key, whose lists replace all earlier ones whatever their revision."}
+                  revision: {type: integer, description: "Rises with each change, and is at least the id of each notice. Both are 0 until the node has heard of a list."}
                   network_time: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Error"}
   /v1/exclusions:

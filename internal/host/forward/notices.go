@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -23,8 +24,15 @@ const (
 	noticePollInterval = 2 * time.Second
 )
 
-// postedNotices has the expiry of each current notice that the webhook has, in Unix seconds. Its JSON is the cursor of the notices.
-type postedNotices map[uint64]int64
+// postedNotices has each current notice that the webhook has, by its ID. Its JSON is the cursor of the notices.
+type postedNotices map[uint64]postedNotice
+
+type postedNotice struct {
+	// ExpiresAt is in Unix seconds.
+	ExpiresAt int64 `json:"expires_at"`
+	// KeySerial is that of the first list with the notice.
+	KeySerial uint64 `json:"key_serial"`
+}
 
 // followNotices adds each notice, and each withdrawal of one, to queue. It returns when ctx ends.
 func (forwarder Forwarder) followNotices(ctx context.Context, queue *queue, file *cursorFile) {
@@ -49,18 +57,19 @@ func (forwarder Forwarder) followNotices(ctx context.Context, queue *queue, file
 // applyNextChange returns an entry that the webhook lacks under list, and records it in posted.
 func (posted postedNotices) applyNextChange(list client.NoticeList) (entry client.Entry, exists bool) {
 	for _, id := range slices.Sorted(maps.Keys(posted)) {
-		// A node with a lower revision has yet to learn of the notice.
-		if id >= list.Revision || slices.ContainsFunc(list.Notices, func(notice client.Notice) bool { return notice.ID == id }) {
+		// A node with an older list has yet to learn of the notice.
+		isListNewer := cmp.Or(cmp.Compare(list.KeySerial, posted[id].KeySerial), cmp.Compare(list.Revision, id)) > 0
+		if !isListNewer || slices.ContainsFunc(list.Notices, func(notice client.Notice) bool { return notice.ID == id }) {
 			continue
 		}
-		isWithdrawn := list.NetworkTime.Unix() < posted[id]
+		isWithdrawn := list.NetworkTime.Unix() < posted[id].ExpiresAt
 		if delete(posted, id); isWithdrawn {
 			return newNoticeEntry(KindNoticeWithdrawal, id, list.NetworkTime, "The operator has withdrawn this notice."), true
 		}
 	}
 	for _, notice := range list.Notices {
 		if _, isPosted := posted[notice.ID]; !isPosted {
-			posted[notice.ID] = notice.ExpiresAt.Unix()
+			posted[notice.ID] = postedNotice{notice.ExpiresAt.Unix(), list.KeySerial}
 			return newNoticeEntry(KindNotice, notice.ID, notice.PostedAt, notice.Text), true
 		}
 	}

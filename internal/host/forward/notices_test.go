@@ -10,10 +10,10 @@ import (
 )
 
 func TestEachNoticeAndWithdrawalIsPostedOnce(t *testing.T) {
-	posted := postedNotices{}
+	posted, keySerial := postedNotices{}, uint64(999_999)
 	checkChanges := func(expected string, now int64, revision uint64, ids ...uint64) {
 		t.Helper()
-		list := client.NoticeList{NetworkTime: time.Unix(now, 0), Revision: revision}
+		list := client.NoticeList{NetworkTime: time.Unix(now, 0), Revision: revision, KeySerial: keySerial}
 		for _, id := range ids {
 			list.Notices = append(list.Notices, client.Notice{ID: id, ExpiresAt: time.Unix(100, 0)})
 		}
@@ -30,6 +30,12 @@ func TestEachNoticeAndWithdrawalIsPostedOnce(t *testing.T) {
 	checkChanges("notice_withdrawal-1 notice-4", 14, 4, 2, 4)
 	checkChanges("", 100, 5)
 	require.Equal(t, "remembered notices after their expiry", len(posted), 0)
+
+	// A thief of the signing key chooses the ID and the revision.
+	checkChanges("notice-6 notice-9000", 20, 9000, 6, 9000)
+	keySerial = 1_999_999
+	checkChanges("notice_withdrawal-9000", 21, 6, 6)
+	checkChanges("notice_withdrawal-6", 22, 7)
 }
 
 func TestOnlyASignedEntryHasASignedTitle(t *testing.T) {

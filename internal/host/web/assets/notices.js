@@ -5,14 +5,14 @@ import { notifyUser } from './notifications.js';
 import { createTextNodes, revealText } from './text.js';
 import { formatTime } from './tip.js';
 
-// The browser stores the highest ID that the user has collapsed.
-const STORAGE_KEY = 'collapsed-notice';
+// The browser stores the IDs that were shown when the user last collapsed one. A bound would let a forged ID collapse all later notices.
+const STORAGE_KEY = 'collapsed-notices';
 
 let shownIDs;
 
 function createNoticeElement({ id, posted_at: postedAt, expires_at: expiresAt, text }) {
-  const isOpen = id > Number(accessStorage(() => localStorage.getItem(STORAGE_KEY)) ?? 0);
-  const onclick = () => accessStorage(() => localStorage.setItem(STORAGE_KEY, Math.max(id, Number(localStorage.getItem(STORAGE_KEY)))));
+  const isOpen = !accessStorage(() => localStorage.getItem(STORAGE_KEY))?.split(',').includes(String(id));
+  const onclick = () => accessStorage(() => localStorage.setItem(STORAGE_KEY, String(shownIDs)));
   return createElement('li', {}, createElement('details', { className: 'operator-notice', open: isOpen },
     createElement('summary', { onclick }, `Notice from the operator, ${formatTime(postedAt)}`),
     createElement('p', { dir: 'auto' }, ...createTextNodes(revealText(text))),
