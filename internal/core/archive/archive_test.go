@@ -44,7 +44,7 @@ func TestBackfillCompletesAtTheFaultBound(t *testing.T) {
 func TestBackfillUsesItsRateAndNoMore(t *testing.T) {
 	network, desk := newTestNetwork(t, 20, nil)
 	network.payloadSize = 4000
-	missed := network.missTips(300*time.Second, 100, desk) // The timeouts for the faulty holders cost up to 15 s.
+	missed := network.missTips(300*time.Second, 100, desk)
 	for index, faulty := range []behavior{behaviorSilent, behaviorSilent, behaviorSilent, behaviorSilent, behaviorDenying, behaviorDripping} {
 		network.nodes[index].behavior = faulty
 	}
@@ -52,6 +52,9 @@ func TestBackfillUsesItsRateAndNoMore(t *testing.T) {
 	elapsed := network.runUntil(6*time.Minute, "complete backfill", desk.isComplete)
 	if share := float64(missed.Count()) * 4000 / elapsed.Seconds() / defaultRate; share < 0.8 || float64(desk.receivedSize) > defaultRate*elapsed.Seconds() {
 		t.Errorf("the payloads took %.2f of the rate, and %d bytes arrived in %v", share, desk.receivedSize, elapsed)
+	}
+	if idleSeconds := elapsed.Seconds() - float64(desk.receivedSize)/defaultRate; idleSeconds > 15 {
+		t.Errorf("the timeouts for the faulty holders have cost %.1f s; expected at most 15 s", idleSeconds)
 	}
 }
 
