@@ -158,6 +158,7 @@ func printRecovery(recovery operator.Recovery, rosterFile string) {
 		"    repeat each revoke of a desk that had not joined, and then run \"treecast operator readmit --all\":", recovery.CancelledNames); !recovery.IsFork {
 		fmt.Println("  - Invite the desks that have not joined again. Their earlier invitations are cancelled.")
 	}
+	fmt.Println(`  - Desks may still show earlier notices. Run "treecast operator notice withdraw --all", and post the current ones again.`)
 	fmt.Println(`  - No backup has a directory's database. If "treecast operator directories" shows your node as erased or stopped,`)
 	fmt.Println(`    run "treecast operator directories appoint".`)
 }
