@@ -172,5 +172,6 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Review of the tests that checkpoints changed](review-of-the-checkpoints-tests.md)
 - [Review of the tests that the new trees changed](review-of-the-trees-tests.md)
 - [Review of the tests that stripes, outbound relays and split trees changed](review-of-the-stripes-tests.md)
+- [Review of notices, proxies, direct writes and the tests that the packet cuts changed](review-of-the-packet-cuts.md)
 - [The simulator's engine](simulator-engine.md)
 - [A checker that says what it has not shown](stricter-checker.md)

@@ -35,9 +35,16 @@ A detection takes 170 to 400 µs, mostly for 15,000 lookups that do not depend o
 A query therefore tests its words first. **Every process pays 0.3 ms and 348 kB of heap for the library's tables,** also without such a
 query, because Go initializes a package's variables at the start.
 
-That put one watch of only `lang:` at 8% of a core. The node now inverts the library's profiles at the first use, and looks up the text's 500 trigrams instead: 17 to 18 µs
-instead of 383 to 397 (`BenchmarkDetectLanguage`). The library exports no profile, so `go:linkname` reads them; a copy would have been 100 kB of data to maintain. A test compares
-both results. They were equal for all 92,000 texts of nine languages' `fortunes`. Four generated texts differed, because the earlier code merged a run of invalid bytes into one space.
+That puts one watch of only `lang:` at 7 to 9% of a core. Commit fa5d8b56 inverted the library's profiles, and looked up the text's 500 trigrams instead: 17 to 18 µs
+instead of 383 to 397, with equal results for all 92,000 texts of nine languages' `fortunes`. **It was reverted.** The library exports no profile, so it read them
+through `go:linkname`, and repeated the scoring in 200 lines. A copy of the profiles would be 100 kB of data to maintain. The library's public list of candidate
+languages would save lookups, but turns every other language into a wrong one. So `lang:` misses the target of 1%, and an inverted index belongs in the library.
+
+| Percent of a core beyond a node without watches; invented languages, a load of 120 to 250 | Library, two runs | Inverted index, one run |
+|---|---|---|
+| Twenty watches of words | 1.17, 1.00 | 1.06 |
+| With `lang:` in all twenty | 1.61, 2.24 | 1.54 |
+| One of only `lang:` | 6.89, 7.25 | 1.39 |
 
 ## Copies
 
@@ -68,7 +75,7 @@ The cost of 20 watches and 3 exclusions at 200 tips/s of 4,096 bytes, in percent
 | The same with 21 matches per 100 tips, and segments of 4 MiB | not run; 1.3 by the profile | 3.6 |
 | One byte per position remembers the result | 0.84, 0.95, 0.61 | 1.87, 1.90, 1.82 |
 
-With the inverted index, on a host with a load of up to 310 and with other word lists, the same benchmark gave these differences from a node without watches:
+With the reverted inverted index, on a host with a load of up to 310 and with other word lists, the same benchmark gave these differences from a node without watches:
 
 | Watches | Before, one run | After |
 |---|---|---|

@@ -23,7 +23,7 @@ None but the last was built.
 A desk that gets a tenth of its replies is covered too.
 
 **Every probe passes all proxies.** With one at random, each colluding or offline proxy would remove its share of the replies, and a proof needs about 60% where the fault bound leaves 65%.
-Four proxies all collude once in 400 draws. They can then deny readiness for 4 s, or shift the clock by up to 0.75 s for 2 minutes. They cannot forge a time, a majority or a relay's synced height.
+Four proxies all collude once in 400 draws. They can then deny readiness for 4 s, or shift the clock by [about 1 s](review-of-the-packet-cuts.md) for 2 minutes. They cannot forge a time, a majority or a relay's synced height.
 The desk sends at least 32 probes a second, and no cover.
 
 **Only silence and age replace a proxy.** A count of replies would let a colluder evict the honest ones by repeating its own.
