@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -74,14 +75,32 @@ func TestDeskKeepsItsDownloadBudgetAndReportsWhatItSkips(t *testing.T) {
 
 	long, short := payloadSet{}, payloadSet{}
 	startedAt, startSize := time.Now(), readReceivedSize()
+	// No submission waits for another, or a slow disk would keep the load within the budget.
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	startSubmission := func(stored payloadSet, sender devnet.Node, submission client.Submission) {
+		requests.Go(func() {
+			receipt, err := submitUntilAdmitted(ctx, sender, submission, 0)
+			if err != nil {
+				t.Errorf("node %d: %v", sender.Index, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			stored[receipt.ID] = string(submission.Payload)
+		})
+	}
 	for step := range 200 {
 		for _, sender := range cluster.Nodes[:3] {
-			long.storeTips(ctx, t, sender, client.Submission{Payload: generatePayload(4096), Channel: "feed", IsPublic: true})
+			startSubmission(long, sender, client.Submission{Payload: generatePayload(4096), Channel: "feed", IsPublic: true})
 		}
 		if step%20 == 10 {
-			short.storeTips(ctx, t, cluster.Nodes[0], client.Submission{Payload: generatePayload(100), Channel: "feed", IsPublic: true}, newTip("", "short"))
+			startSubmission(short, cluster.Nodes[0], client.Submission{Payload: generatePayload(100), Channel: "feed", IsPublic: true})
+			startSubmission(short, cluster.Nodes[0], newTip("", "short"))
 		}
-		time.Sleep(60 * time.Millisecond)
+		time.Sleep(80 * time.Millisecond)
+	}
+	if requests.Wait(); t.Failed() {
+		return
 	}
 	long.broadcastTips(ctx, t, desk, client.Submission{Payload: generatePayload(4096)})
 	receivedMbit := 8e-6 * float64(readReceivedSize()-startSize)

@@ -32,7 +32,8 @@ func (host *host) waitUntilReadingOverTCP(memberCount int) {
 func checkChannelArrives(sender *host, readers []*host, flags ...string) {
 	channel := rand.Text()
 	for sequence := range 3 {
-		sender.run("treecast", append([]string{"send", "--channel", channel, fmt.Sprint(channel, sequence)}, flags...)...)
+		// A desk on a busy host can lack a majority for a moment, and then stores nothing.
+		sender.waitForOutput("accepted ", append([]string{"send", "--channel", channel, fmt.Sprint(channel, sequence)}, flags...)...)
 	}
 	for _, reader := range readers {
 		reader.waitForOutput(channel+"2", "tail")
