@@ -1,6 +1,7 @@
 # Review of notices, proxies, direct writes and the tests that the packet cuts changed
 
-An independent review of fd35794c to be967382. Of the product's code, it read only the four parts below.
+An independent review of fd35794c to f74b8f25. Of the product's code, it examined the four parts below. It also read the reuse of buffers, the table of latest keys,
+the checkpoints' cadence and the eviction of replies, without a finding. It did not read the changes to gossip, the trees or the control of overloads.
 
 ## Code
 
@@ -24,7 +25,7 @@ Most changes only add a case, a seeded order or `t.Parallel`, or follow a rename
 |---|---|---|
 | `TestBackfillUsesItsRateAndNoMore` | A gap of 300 s instead of 100 s | **Weaker:** faulty holders could cost 26 s instead of 9 s. It now also bounds that by 15 s. They cost 11 s with each of 30 seeds. |
 | `TestSaturatedHostsRefuseSubmissionsOnlyWhileTipsAccumulate` | Replaced by four tests of the busy share | Each case has a successor, and oscillation and liars are new. Refusals may now last 26 to 38 s after the load instead of 8 s, which is the price of the damping. |
-| The monitor's tests of the extension and the stride | A gradual fall, and the new signal | As strict. The fall has a bound in both directions. |
+| The monitor's tests of the extension and the stride | A gradual fall, and the new signal | The extension now falls within 2 minutes, where it fell at once. That is the design, and the fall has a bound in both directions. |
 | `TestOnsetOfCongestionLeavesOnlyDroppersExcluded` | Awaits its precondition for up to 30 s | The assertion is unchanged. |
 | `TestExtendedSlotsStaggerTheStripes` | Only at a stride above 1 | It asserts both cases. |
 | `TestSchedulingDelayIgnoresOnePause` | Deleted with its function | **The behavior has changed:** one pause now counts as a node's delay for about a second. The monitor bounds the extension that follows, and `TestOnePauseSaturatesNoHost` covers the busy share. |
@@ -37,6 +38,7 @@ Most changes only add a case, a seeded order or `t.Parallel`, or follow a rename
 | The warning of an unproven majority, and `TestChangedWatchCountsOnlyBackfilledMatchesOfItsQuery` | A further deadline, and no expected failure | Stricter. |
 | `TestDocumentationHasNoDeadLinks` | Accepts links to the journal | The release's check refuses such links in the archive. |
 | Timeouts of the end-to-end and conversation tests | Longer | They only end a test that hangs. |
-| Anonymity scenarios | No `allow_pending`, longer drains, several seeds | Stricter. |
-| `long-outage`, `long-retries` | 200 and 260 desks instead of 1,000, with 8 seeds | More samples, and fewer suspects. Neither covers 1,000 desks any more. |
+| Most anonymity scenarios | No `allow_pending`, longer drains, several seeds | Stricter. |
+| `long-outage`, `long-retries` | 200 and 260 desks instead of 1,000, with 8 and 6 seeds | More samples, and fewer suspects. Neither covers 1,000 desks any more. |
 | `quiet`, `aimed-retries` | Half the duration | `quiet` has 6 seeds. `aimed-retries` has half the tips, of which about twice as many are skipped. |
+| `long-retries`, `many-retries` | The first allows pending tips, and the second drains for 2,400 s instead of 1,200 s | **Weaker, and not restored:** with the new backoff, 200 bursts take many hours. Of the two, only `many-retries`, with 12, still demands delivery. |
