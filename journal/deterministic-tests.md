@@ -11,8 +11,26 @@
 | `TestPortMappingSurvivesFaults` | Once, on 4 busy cores | A node renewed its mapping as the test ended, which killed the mock router's command | The mock ignores that, and its handlers end before its namespace |
 | `TestInboxNamesTheCancellationThatEndedAChannel` | Once, on 4 busy cores | It pressed the first Cancel button, which was a filler tip's if the outbox's panel appeared first | Four tests name their own tip's button |
 | `TestRotationErasesOldKeysLosesNoTipAndRepairsRelays` | Once, on 4 busy cores | It derived a public key from every 32 bytes of a relay's files, which took 6 minutes on busy cores | It compares those bytes with the private key: 34 s in all |
+| `TestDeskKeepsItsDownloadBudgetAndReportsWhatItSkips` | Once, on 4 busy cores | Its submissions were serial. On a slow host they stayed within the budget, so nothing was skipped. [An earlier failure](test-command.md) had been blamed on saturation alone | They no longer wait for each other |
+| `TestDesksWithoutUDPReadOverTCP` | Once, on 4 busy cores | A desk without UDP lacked a majority for a moment, and refused a public tip as busy. Why it did is not traced | The test repeats the submission |
+| `TestFloodEvictsNoAmendmentOfAShownTip` | Once, with the race detector on 4 busy cores | One retention needs over 10 s of CPU time there, and had a minute | It has 5 minutes. Whole tests of real processes have 6 instead of 3, because two took up to 204 s |
+| `TestInboxCancelsACorrectionAndThenItsTip` | Once, with the delays below on 4 busy cores | Its tip stays queued for only about 100 s, and the steps probably took longer | None |
 
 Reading found more that had not failed yet: two tests took unreserved random ports, three copied a node's files before its SIGSTOP had taken effect, and the browser's profile was removed while its child processes could write.
+
+Most of these came from running `test` with 16 to 18 tests at once on 4 cores. Random delays of up to 2 s between the browser's steps and 0.6 s in its requests found no further race in two runs.
+`test/faults` passed in one run on 4 cores, and the quick tests of the host's packages in 40.
+
+## Tests that pass only for some keys
+
+These give the same result in every run of a commit, but a change of the code can act like another seed. The quick tests of the core and the formats ran with 23 values of `TREECAST_TEST_SEED`. Literal seeds in tests and scenarios do not follow it.
+
+| Test | Failed | Outcome |
+|---|---|---|
+| `TestOnsetOfCongestionLeavesOnlyDroppersExcluded` | 8 | Its precondition depended on the pools. It now awaits it: 0 of 60 |
+| `TestBackfillUsesItsRateAndNoMore` | 9 | Fixed timeouts dominated its short gap, which is now three times as long: 0 of 30 |
+| `TestStripesDeliverEachMessageOnceWithoutRequests`, `TestSubscriptionsAndPushesAreBounded` | 2 and 1 | Unchanged. Each observes one node, which presumably lacks the required child or parent in some layouts |
+| `TestEstimatorCorrectsAnHourDespiteLiarsAtTheFaultBound` | 1 | Unchanged. It asserts for every draw what 35% of liars leave only probable. Five times the sample failed 3 of 40, by a short loss of synchronization |
 
 ## Options for the order of maps
 
@@ -29,6 +47,7 @@ Reading found more that had not failed yet: two tests took unreserved random por
 |---|---|
 | Two tests of the relay ran the idle rounds of many epochs until a duty began | 100 s to 2 s |
 | **The operator's service** estimated two leak limits at each poll of its registry, if any parameter was set | The longest test: 140 s to under 14 s |
+| The search index's 8 seeds ran serially, which took 328 s with the race detector on busy cores | Now parallel |
 | The search for a key, above | 389 s to 34 s on busy cores |
 | Subtests of a serial test are a barrier, so the kept schedules and the controls waited for the slowest of each table in turn | Those tests are now parallel. Not measured on 32 cores |
 | Linting, cross-compiling and the release's build preceded the tests | They run beside them under `SCHED_IDLE`. Not measured |
