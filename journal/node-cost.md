@@ -373,3 +373,94 @@ The last three rows ran without `require_recovery`, which only prolongs the drai
 
 Cover takes 15 to 17 cores and the load 24 to 30. **What stands in the way** is 12 root cells and 6 whole stems per second at each desk, 70 wake-ups of the loop, and gossip that all nodes of a host do at once.
 The next steps are fewer checkpoints and control frames, vector X25519 from a library, and a limit on a desk's sustained tips, with which a stock of stems could be refilled at half the rate.
+
+## Eighth pass: 0.85, and why not 0.65
+
+**The aim of 0.65 is missed again.** These are three alternating runs of 30 s on a machine of its own. `32163ea6` also has the fewer frames and checkpoints, and the shorter slots.
+Other tenants of its host disturbed the first and the third run, most of all those of d30afc45. **So the second pair is the best evidence, and the ratio is about 0.85.** The 0.69 below is that disturbance.
+
+| % of a core | d30afc45 | `32163ea6` | Ratio of the medians | Of the second pair |
+|---|---|---|---|---|
+| 200 tips/s, 32 nodes on 8 cores | 3.40, 3.05, 4.23 | 3.34, 2.56, 2.94 | 0.86 | 0.84 |
+| 200 tips/s, 128 nodes on 32 cores | 4.51, 3.02, 4.08 | 3.15, 2.57, 2.82 | 0.69 | 0.85 |
+| No tips, at the full pace | 1.38, 0.97, 1.23 | 1.53, 1.42, 1.63 | 1.24 | 1.46 |
+| Seconds that the virtual cores waited for the host | 414, 29, 849 | 27, 15, 107 | | |
+| Wake-ups; frames; cells a second, among 32 | 233; 102; 11 | 153; 52; 36 | | |
+| Release to 99% among 128: p50, s | 0.50 to 0.56 | 0.71 to 0.72 | | |
+
+With 20% withholding and 10% offline, three rounds of `bench/compare` with 32 s each gave 0.97, 0.88 and 0.79 of the default GossipSub mesh's CPU time, and 5.6, 4.4 and 4.8 times that of its cheapest settings.
+A delivery then took 161 to 203 µs, which is more than without faults. That excess was not profiled.
+
+### Two errors of measurement
+
+- **The wake-ups were not 21%.** `perf record -p` reprograms its timer at every context switch, and charges that to the switch. Go's scheduler and monitor thread had 17% in such a profile, and 10% in one of `perf record -C`.
+  X25519 rose from 11 to 15%, and to 20% with uplinks of 200 Mbit/s. So wake-ups, my main lead, had half of the room that I expected.
+- **Separate networks differed by up to 8%,** through their layouts, so the earlier passes could not see a gain of 1%. The variants now ran in one network of 64 nodes on five cores, alternating by index.
+  A regression removed each node's cells, frames and bytes, which leaves a standard error of about 0.5% for each variant. They need equally many processes: a copy of one binary cost 3% more in 16 processes than in 48.
+
+### Kept
+
+Each gain is from one such run of 25 s, against the commit before. They add up to about 8%, and the other changes since `fe90c6fc` were not timed apart.
+
+| Change | Commit | Own gain | Price |
+|---|---|---|---|
+| The loop runs the log's timers, preallocated space outlasts a round, and a tick that only paces gossip skips the core | `16b3d512` | 2.1%, and 6 wake-ups a second | |
+| Reused buffers for datagrams. An order of evaluation had made the earlier reuse return nil | `1317f757` | 2.6% with the next, and 390 kB of allocations a second | |
+| A small table of the latest keys answers offers | `b6a2aee3` | In the profile, 2.1% became 1.1% | 48 kB |
+| Streams without base64 for the Go client, and a tick that waits up to 5 ms for the next cells | `51b57d7c`, `54796e89` | 2.4% together, and 7 wake-ups | A second form of the stream. d30afc45's reader has only the first |
+| A poll waits up to a third of its interval for a tick | `54796e89` | 0.8% | Up to 8 ms for some frames |
+| Large commits bypass the page cache | `d7dc4228` | 0.8 and 0.7%, on memory that was used before | History beyond the tail comes from the disk. A catch-up kept its 9,800 tips a second |
+
+The last one is meant for fresh virtual machines. In one profile, 5.9% of a node went into the first use of the log's cached pages, and a direct write takes none. I could not produce that state at will, so that gain is not measured.
+Earlier passes lost with `O_DIRECT`. It gains only with one write per commit: with writes of 128 KiB it was no better than the cache.
+
+`BenchmarkSenderTiming` found no leak in 589 trees afterwards. The tip's slope in the building tick was -8 ± 12 µs. One control missed its planted leak while a compiler shared its cores, and found it when it ran alone.
+
+### Tried, and not kept
+
+These were patches of a few lines, or settings, and have no commit.
+
+| Option | Result |
+|---|---|
+| `GOMAXPROCS` of 5, 4 or 3 | +0.8, +0.3 and -0.7%. One processor gained 7% before this pass, but lets peers time the disk |
+| Profile-guided optimization | +1.0%, with 1,400 more allocations a second |
+| AES-GCM for datagrams | Their share of the profile went from 6.1 to 5.9% |
+| Huge pages for the read-only data; `GOGC=300` | +0.5%; +0.4% |
+| `POSIX_FADV_DONTNEED` after a commit | -0.9% in one run, and 0.7 more points of the profile in two |
+| Syncing the index after 1.25 s, which a busy log would never reach | Not timed. It breaks the promise that damage is recognized 1 s after a commit |
+| A wake-up on input instead of idle polls | Not built. A trace had 17 polls a second without a tick, and about as many lone arrivals |
+
+### The onion keeps its format
+
+A round takes 70 seals, and cover uses about 30 of them. The rest hides the tip and the number of copies. The gains below are calculated, as shares of a node.
+
+| Option | Gain | Why not |
+|---|---|---|
+| One ephemeral key for several stems or layers | Up to 3% | A relay sees the key of its child, so two colluders would link their cells across an honest relay. Only twins may share one, which saves 2 of 70 keys |
+| Each relay derives its child's ephemeral key, as in Sphinx | 0 to 1.5% | The relays pay most of what the sender saves, and the additive form would be our own construction |
+| Tables for the relays of a pool | None | A pool has 4,000 relays, so a sender seldom meets one twice. A benchmark of 32 nodes would show a false gain |
+| A stock of the layers from 8 on, refilled in every second or fourth round | 2 or 3% | The refill bounds a desk's sustained tips, and a stock goes stale with each bitmap and pool |
+| A stock of single agreements for each group | 4% | The same bound, and the stock takes 1,150 agreements for each new set of pools |
+| Decoys whose second header is only a random point | 1% | Relays would have to count invalid cells as mixed |
+| The body as the header's associated data, instead of its SHA-256 | 0.7% | Too small for a change of the format |
+| Batched inversion | 2% | Both libraries invert inside their calls |
+
+### What stands in the way
+
+These are approximate shares in a profile of `51b57d7c` among 64 nodes with uplinks of 200 Mbit/s, at 2.1% of a core. The default of 20 Mbit/s costs about a sixth more, for the ticks and frames of its pacing.
+
+| Work | Share |
+|---|---|
+| X25519 | 20% |
+| The onion's bodies | 4% |
+| Datagrams, with the kernel | 12% |
+| TCP, TLS, parsing and hashing | 15% |
+| Gossip, inbox and the rest of the core | 12% |
+| Disk | 8% |
+| API stream | 5% |
+| Scheduler and monitor thread | 8% |
+| Garbage collection | 5% |
+| Polling and other | 11% |
+
+Cover alone takes about half of a loaded node, and 0.47 of what d30afc45 takes under load. So 0.65 needs fewer root cells or layers, or X25519 on AVX-512 from a library, which gained 9.5% in the sixth pass.
+Outside X25519, no function has 5%.
