@@ -35,6 +35,14 @@ Single runs with seed 1 in the network of `peak.toml`. They have 1,000 peers, 57
 
 Among 3,000 peers, the p99 is 25 s under `flood-relays` and 12 s under `flood-deep`. In `peak` there, all limits together refuse 0.08% of the cells, and about 0.04% without the buckets.
 
+## The buckets broke the audits
+
+A review found that by reading. An [audit](countersigned-bitmaps.md) excuses a lost probe if the audited relay had at least as many cells as one edge may carry in a round, which is 3 to 5. But 1.3 cells in each round
+keep all buckets of a relay that is left out empty. Colluders could thus make honest relays count as droppers, which raises the audit level and so lets channels grow beyond their budget.
+
+A child now also reports the digests of the cells that a bucket has refused, but only to the auditors of that batch. It still drops them. Exempting audited batches from the buckets would have let a corrupt directory
+switch them off. A test of one relay failed before the change; no simulation ran the attack.
+
 ## What remains
 
 Colluders own a fifth of the root cells, and can send all of those to the leaves, where honest desks send a 24th of theirs. That alone is six times the honest load of the deep pools among 50,000 desks, which are

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"treecast/internal/format/roster"
+	"treecast/internal/format/wire"
 )
 
 // The limit of an edge in one round must allow for chance, and is about six times its mean. Colluders that used it in every
@@ -62,6 +63,18 @@ func (relay *Relay) takeEdgeToken(target *batch, parent roster.Index) bool {
 	}
 	relay.edgeBuckets[key] = bucket
 	return hasToken
+}
+
+// recordRefusedCell lets the auditors of target see that parent has forwarded cell. Colluders can empty the buckets of an honest
+// relay that is left out with fewer cells than an auditor takes for a flood, and the audit would count that relay as a colluder.
+func (relay *Relay) recordRefusedCell(target *batch, parent roster.Index, cell *wire.Cell) {
+	if len(target.auditors) == 0 {
+		return
+	}
+	target.countByParent[parent]++
+	if peeled, err := target.generation.codec.Peel(cell); err == nil {
+		target.refusedDigests = append(target.refusedDigests, peeled.ComputeKeyDigest(relay.Self))
+	}
 }
 
 // estimateEdgeRate returns the cells per round, with or without trees, that an honest parent sends for target's layer.
