@@ -47,6 +47,22 @@ From reading:
 - The service chooses a roster's activation before it lists and stores it. On an overloaded machine, it once published a roster a second after its activation, with a delay of 3 s. The default delays are 20 s or more. No test shows that.
 - `SlowAndNewDesksAfterAPeak` missed its 15 s once, at a load average of about 200 on 32 cores. It passed on a quieter machine.
 
+## From the review of busy hosts, edge rates and deferred offers
+
+- **Confirmed in the meter's test network:** a monitor that reports a hop success near 0 makes desks refuse 89% of new tips at a busy share of 0.25, and 97% from 0.3 on, even at 2 tips a second. The admitted sixteenth
+  of the capacity is multiplied by that reported success. At 0.2, nothing is refused. The larger of the bitmap's and the neighbors' estimates would end that, but would change a controller that real machines have measured.
+
+From reading:
+
+- Colluders can keep the [buckets](edge-rates.md#the-buckets-broke-the-audits) of an excluded honest relay empty. The monitor's probes through it then mostly fail, which delays its return and keeps its entry in the bitmap.
+- `flood-relays` spreads its cells evenly. Aimed at a fifth of an honest relay's edges, they would by calculation cost it about 7% of its cells, for which the monitor would blame honest relays.
+- On Linux, a suspension of 3 to 10 s on a host with a busy share of 0.2 gets the short deferral of a link outage, although it can follow from sending. Colluders may be able to cause that share by requests.
+  The difference of `CLOCK_BOOTTIME` and `CLOCK_MONOTONIC` would tell a suspension from a wait.
+- A desk takes prompt offers from its three oldest outbound links that offer anything, and colluders that never restart become those. With all three and a stripe's parent, they may delay one tip's return by up to 2 s more,
+  and so cause a retry that shows its sender. One failed stripe starts no repair. Three random links in each round would limit that.
+- Requests that raise an honest relay's busy share above 0.45 get it left out for 45 s, ahead of droppers in a full bitmap. That applies to at most 4% of the relays.
+- A desk reports a busy share of 0.125 or more to any prober, in steps of 50 ms of work. A tip is far less than one step. On a host with one core, its user's browser may be more.
+
 ## Not run
 
 - Spare links among over 80 nodes, the units under systemd itself, and hours that close by themselves.

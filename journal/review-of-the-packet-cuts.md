@@ -42,3 +42,26 @@ Most changes only add a case, a seeded order or `t.Parallel`, or follow a rename
 | `long-outage`, `long-retries` | 200 and 260 desks instead of 1,000, with 8 and 6 seeds | More samples, and fewer suspects. Neither covers 1,000 desks any more. |
 | `quiet`, `aimed-retries` | Half the duration | `quiet` has 6 seeds. `aimed-retries` has half the tips, of which about twice as many are skipped. |
 | `long-retries`, `many-retries` | The first allows pending tips, and the second drains for 2,400 s instead of 1,200 s | **Weaker, and not restored:** with the new backoff, 200 bursts take many hours. Of the two, only `many-retries`, with 12, still demands delivery. |
+
+## Second review
+
+Another independent review read the changes of fd35794c to c831b34a in the sender, the relay, gossip, the prober, the monitor, the directories and admission. It ran no simulation of an attack, and found no lost tip or wrong answer.
+
+| Part | Found |
+|---|---|
+| A short stall counts as a link outage | A tip's work is too little to cause one, and a stalled write stays an outage of the host. A suspension of under 10 s on a busy host does count. |
+| Edge rates | **They [broke the audits](edge-rates.md#the-buckets-broke-the-audits).** Fixed. |
+| Refusals when trees fail | **A corrupt monitor can cause them on busy hosts, at any load.** The manual now says so. |
+| The order of children, and the grace | Nothing. The order depends only on the children, and root cells are only shuffled. |
+| Deferred offers and bitmaps | A bitmap within 1 s of its activation is never deferred, so a monitor gains nothing. The choice of the prompt links is a lead. |
+| The thinner survey | Nothing. The proof counts its samples, and keeps its own batch sizes. |
+
+The rest is in the [open leads](open-leads.md#from-the-review-of-busy-hosts-edge-rates-and-deferred-offers). These tests changed after f74b8f25, and no scenario did.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestProxyPassesRepliesButCannotChangeThem` | A second probe before the second reply | As strict. The changed reply still reaches the desk, which must reject it. |
+| `TestEachNoticeAndWithdrawalIsPostedOnce`, `TestNewNameMustNotLookLikeAnother`, `TestNoticesAndSignedFeeds`, `TestBackfillUsesItsRateAndNoMore` | Further assertions | Stricter. |
+| `TestDetectionEqualsTheLibrarys`, `FuzzDetectLanguage` | Deleted with the inverted index | Nothing is left to compare. `TestUnknownLanguageIsNeverRejected` still covers detection, but no fuzz target has a seed with `lang:`. |
+| `TestDeskKeepsItsDownloadBudgetAndReportsWhatItSkips` | Concurrent submissions, every 80 ms instead of 60 ms after the last | The same assertions. The load is now three times the budget on any host, where it was up to four times. |
+| `checkChannelArrives` | Repeats `send` until it prints `accepted` | **Slightly weaker:** it tolerates any failure of `send`, not only a refusal. A repeat of a stored tip would still fail the count. |

@@ -80,7 +80,8 @@ func (sender *Sender) followUptime(now clock.Instant) {
 	u, isPaused := &sender.uptime, now.Local.Sub(sender.tickedAt) > maxTickInterval
 	silentDuration := measureInterval(u.heardAt, now)
 	isVisible := u.heardAt == clock.Instant{} || silentDuration > MinVisibleOutage
-	// Like an outage of the link, a short wait for a busy host's cores does not depend on the outbox. A suspension stops local time.
+	// Like an outage of the link, a short wait for a busy host's cores does not depend on the outbox. A suspension of
+	// up to maxTickInterval counts as such a wait, unless it stops local time, which it does not on Linux.
 	gap := measureInterval(u.observedAt, now)
 	isWait := u.wasHostBusy && gap <= maxTickInterval && gap-now.Local.Sub(u.observedAt.Local) < time.Second
 	u.isHostAffected = u.isHostAffected || sender.conditions.IsDiskFailing || gap > MinVisibleOutage && !isWait
