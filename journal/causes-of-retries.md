@@ -31,6 +31,8 @@ Among 50,000 desks it does not, so the scenario stops the directories.
 The sender also checks for its tip once more when the retry's round begins. With rounds of 1,100 ms, that moves the deadline from 2.2 to 2.9 s and delays no retry.
 A `retry_delay_ms` of 2,800 would add a round whenever the slots are extended.
 
+A desk with a download budget takes no pushes and keeps the former timeouts, so a neighbor can still hold up a tip there. No scenario tries that.
+
 ## Late root cells
 
 `poor-links` had named 3.6% of the retried tips (7.7), and 3.9% (8.2) in a second run. That network has so many failures that it was mostly a small sample. But it pointed to a leak in a healthier one.
@@ -46,6 +48,8 @@ Among n online honest desks, let L be late in a round, and let s desks' worth of
 
 In `late-rounds.toml`, 260 peers have 1.3 late desks per round. With seed 551000, **5.4% of 392 retried tips were named (8.1), and afterwards 1.8% of 1,049 (2.8).**
 As before, that lowers no sender's risk of being guessed. It lowers the colluders' certainty.
+
+`poor-links` then named 2.4% (3.5) of 1,016 retried tips on eight new seeds.
 
 **The price** is the skipped share: 14% instead of 3.2% among 250 desks, 3.4% instead of 1.1% among 1,000, and 0.07% instead of 0.05% among 50,000. The p99 is now a retry up to 3,400 desks instead of 1,100.
 The leak budget credits at most 1% of skips, because all of them would have permitted a seventh tip and larger bursts among 250 desks.

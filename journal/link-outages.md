@@ -44,6 +44,8 @@ The first two samples decided nothing, so we halved the bound and enlarged the s
 **The last column is the price.** The deferral of hours kept it near 2%. It is high because only a few desks have just recovered, and would be 100% with one. Colluders cannot tell those tips from the others: they guessed 39,705 times
 to get these 9, and none of their 1,093 confident guesses was right. Someone who learns otherwise that a tip was sent during an outage gains more, and the outage's start has then named the desk already.
 
+With [24 skipping desks per round](causes-of-retries.md#late-root-cells), the bound on retried tips is 1%, which gives J ≥ 17 s at every size.
+
 ## Wrong guesses
 
 The first rule counted every waiting tip as retried, which gives J = 1.8 T among 1,000 desks. But a tip that is refused and submitted again after the return has only the hold, and counts as a first attempt. A queued one is better hidden than that.

@@ -133,4 +133,4 @@ Among 100 peers, an overload carries 4 to 9% fewer tips with stripes, because si
 - **A twin cannot postpone a tip** by sending it to the entry relays first. They ignore a past round, and move a tip of the next round forward when the other twin's copy arrives.
 - **Entry relays are a target.** Colluders can use up their allowance, or flood them off the network. That stripe then takes the time of offers alone, and nothing is lost.
 - **Only a node's parent and children see when it got a tip,** because its offers leave at a fixed time. The positive controls that need that moment, or a request, therefore run with `stripe_count = 0`.
-  No control yet shows that the estimators can use what a colluding parent sees.
+  A [later control](causes-of-retries.md#the-times-of-pushes) covers what its children see.
