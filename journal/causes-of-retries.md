@@ -58,3 +58,6 @@ The leak budget credits at most 1% of skips, because all of them would have perm
 
 `retry_deadline` lost evidence on a control whose deadline fell among the pushes: -0.10 nats per tip. It gives a desk that no colluder heard the mean of those that one did, and with stripes only
 the earliest are heard. `push_time` assumes nothing about the others, and gains 0.038 ± 0.004.
+
+**A neighbor whose uplink is 80% used is not asked a second time.** In `morning-return.toml`, those requests had raised the duplicates 2.4-fold, and the refusals from under 0.5% to between 2 and 7%. Asking it 800 ms later
+left one of two seeds with late history. So colluders that fill the uplinks of a desk's honest neighbors with requests for history can delay its tip as before. No estimator tries that.

@@ -20,6 +20,8 @@ const (
 	maxRequestDelay   = time.Second
 	minDelayedLoad    = 0.6
 	referenceLoadRank = 2
+	// At fullLoad, a second request for a repair would displace the history of a returning node.
+	fullLoad = 0.8
 	// The load changes too slowly for the burst of one round. So a node offers nothing while the waiting requests take over maxRequestBacklog.
 	maxRequestBacklog = 40 * time.Millisecond
 )

@@ -72,7 +72,7 @@ func (gossip *Gossip) mayRequest(now clock.Local, neighbor *link, wanted *want, 
 // after a time that no other neighbor can extend. A sender that gets its own message late retries it, and whoever has
 // delayed it there learns the sender (journal/causes-of-retries.md).
 func (gossip *Gossip) isRepairOverdue(now clock.Local, neighbor *link, wanted *want) bool {
-	return len(gossip.stripes) > 0 && gossip.takesPushes() && !gossip.isBacklogged && now >= neighbor.puller.penaltyUntil &&
+	return len(gossip.stripes) > 0 && gossip.takesPushes() && !gossip.isBacklogged && now >= neighbor.puller.penaltyUntil && neighbor.getLoad() < fullLoad &&
 		now.Sub(wanted.firstRequestAt) >= minRepairTimeout+2*neighbor.minLatency+extensionFactor*gossip.slotExtension
 }
 
