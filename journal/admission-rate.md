@@ -72,3 +72,22 @@ In the one slow mass return that was traced, the crash had taken the directories
 - **`thin-uplinks.toml` cannot be carried.** Its 342 honest relays have 4,500 Mbit/s beside their cells, which is 145 tips a second for 900 desks. It refused 35%, with a p50 of 17 s, most of it from the first 40 s.
   At 100 tips a second, half of the desks on 1 Mbit/s delay the acceptance by 0.2 s at the median. They get tips late themselves, because their requests wait behind their cells: 3.5 s to 99% instead of 1.3.
 - **Uplinks of 10 Mbit/s lose a seventh of the default tree's cells** even without tips, so stored tips take minutes in `overload-with-churn-1000.toml`.
+
+## Later runs
+
+The seeds 991001 to 991005 were fixed beforehand. Runs with a star include a change that is not on main: tips get only what 1.25 times the cells leave of an uplink.
+
+| Scenario | Version | P1 and P5 | Refused |
+|---|---|---|---|
+| `morning-return.toml`, the last three seeds | fd35794c | 991005 has 121 late deliveries to returned desks | 0.2 to 0.4% |
+| The same, five seeds | cf28e9cd | **Two break P1** | 1.8 to 18% |
+| The last three | With [fewer second requests](causes-of-retries.md) | **991004 has 28 late deliveries, and 991005 has 595** | 0.2 to 2.0% |
+| `overload-with-churn.toml`, five seeds | ca84f5d9* | Kept | 84 to 85% |
+| `overload-with-churn-1000.toml`, seed 720001, shortened and without `require_recovery` | a9d051b1* | Kept, and none late | 79% |
+| `thin-uplinks.toml`, seed 1 | a9d051b1 | 621 busy answers count as without load. The median tip took 32 s | Not recorded |
+
+The returned desks of the mass return finish their history within seconds of the deadline, so any change moves the verdict. The first late tip was always submitted before the crash, like [a late report](bugs/late-report-outruns-catch-up.md).
+
+**Thin uplinks never count as full.** Tips leave the uplink idle around each batch of cells. With 41% of cells they stopped at 52%, below the 93% of the rest at which a relay reports a backlog. So admission stayed above what the relays carried,
+and the thin desks fell behind for as long as the load lasted. Among 400 peers, the starred change kept them within 20 tips from 35 s on, where they had been 1,700 behind. It carried 80 tips a second instead of 135 to 155.
+It has not run against the random schedules with thin uplinks, which is why it is not on main.

@@ -125,6 +125,9 @@ The first model read only 25 ms of frames between two ticks, and collapsed, prob
 
 ## What remains
 
+- **Real machines missed both targets at cf28e9cd.** At 16 per core, the p99 was 11.7 s with 3.4% retried. Far more cells arrived late than left late, so they probably wait in a slow host's tunnel, which no timer shows.
+  At 25 per core, a third was refused from 5 to 10 s on without oscillation. But one slow host fell up to 30 s behind, which broke P1, and its stalled disks deferred 89 tips.
+- **Plain trees are exempt** from refusals and from exclusions by the busy share, as before. Two tests of small networks on a saturated host had failed by refusals.
 - **A slow tail beyond the bitmap's room** loses cells for as long as the median keeps up. No quantile that colluders cannot set shows it.
 - **Directories need more CPU time than other nodes,** and get an equal share of a saturated host. Give them a host or a priority of their own.
 - **Colluders can lower the share at a desk whose own host is saturated,** while they are most of its latest 15 replies. With a third of the relays, that is 9% of the time, by calculation.

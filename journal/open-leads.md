@@ -76,7 +76,6 @@ and the commits after 5d0b40e9. Those commits, 492926c1 and 92846ea4 have had [a
 ## From the runs with stripes
 
 - A tree with a tip was timed 12 ± 4 µs shorter than cover in 5,900 samples, before the driver's last change. One run after it found no difference.
-- One run of `overload-with-churn-1000.toml` delivered 7 tips late to desks that had returned, which breaks P1. It has no expected failure.
+- `morning-return.toml` [breaks P1 with some seeds](admission-rate.md#later-runs), for desks that have returned. It has no expected failure of its own.
 - `one-machine-dropping.toml` reported 3 and 5 gaps in two runs with a retention of 24 MiB, whose verdicts were not kept.
-- Random schedule 640147 answers 82 tips up to 33 s after they had spread, against a limit of 30 s. It offers 90 tips a second to uplinks of 3 Mbit/s, like [the known stalls](bugs/unanalyzed-stalls.md), and is not traced.
 - `TestTipsOutlastTheLossOfTheQuorum/OutageOf40Seconds` missed its 30 s after the directories' return in 10 of 10 runs with 67 processes and 15 busy loops per core. That is not traced.

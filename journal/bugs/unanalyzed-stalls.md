@@ -18,4 +18,6 @@ Relays that asked the monitor for a longer stride did not help: it rose to 2, an
 **Less cover is enough after a cut.** The schedule of [the backlog on lossy uplinks](backlog-on-lossy-uplinks.md) keeps the promises only with its longer rounds. At its original `round_ms` of 500,
 an idle node uploads 1.4 of its 3 Mbit/s on average instead of 0.8. An independent test then got answers over 30 s after the last fault with each of six seeds.
 
+Random schedule 640147 has the same uplinks and rounds, and 90 tips a second. It answered 82 tips up to 3 s late at first, and later none. One of four other seeds answered 2 late.
+
 Expected failures: `overload-delays-answers.toml` and `backlog-behind-cover.toml` in `TestOpenSchedulesKeepThePromises`.

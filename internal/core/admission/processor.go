@@ -62,16 +62,18 @@ func (limiter *hostLimiter) update(elapsed, feedbackLag time.Duration, idleRatio
 }
 
 func (meter *Meter) updateHostShare(elapsed time.Duration) {
+	if !meter.members.Parameters.HasDecoys() { // The long slots and the bursts of a plain tree tolerate a saturated host.
+		meter.hosts.share, meter.hosts.laggedShare = 1, 1
+		return
+	}
 	hosts, leastRate := &meter.hosts, minLoad*meter.capacity
 	usualPoolShare := min(maxUnlistedDuration.Seconds()*max(meter.rate, leastRate)/float64(max(hosts.PooledCount, 1)), 1)
 	limit := minBusyShareLimit + (hostload.MaxBusyShare-minBusyShareLimit)*usualPoolShare
 	busyShare := meter.survey.getBusyShare(hosts.BusyShare)
 	idleRatio := (1 - busyShare) / (1 - limit)
-	if meter.members.Parameters.HasDecoys() { // The bursts of a plain tree make up for its losses.
-		lossRatio := math.Pow(maxTreeFailure/max(1-hosts.TreeSuccess, 0), treeFailureExponent)
-		weight := min(max((busyShare-minLossBusyShare)/(fullLossBusyShare-minLossBusyShare), 0), 1)
-		idleRatio -= weight * max(idleRatio-lossRatio, 0)
-	}
+	lossRatio := math.Pow(maxTreeFailure/max(1-hosts.TreeSuccess, 0), treeFailureExponent)
+	lossWeight := min(max((busyShare-minLossBusyShare)/(fullLossBusyShare-minLossBusyShare), 0), 1)
+	idleRatio -= lossWeight * max(idleRatio-lossRatio, 0)
 	hosts.laggedRate += (meter.rate - hosts.laggedRate) * elapsed.Seconds() / busyShareLag.Seconds()
 	if idleRatio >= 1 {
 		hosts.carriedRate = max(hosts.carriedRate, hosts.laggedRate)

@@ -23,6 +23,13 @@ var hostCurves = map[string]func(load float64) float64{
 // newHostNetwork returns a network whose hosts carry carriedRate.
 func newHostNetwork(t *testing.T, lagSeconds int, getBusyShare func(float64) float64, carriedRate float64) *network {
 	n := newNetwork(t, 1000, lagSeconds)
+	members := rostertest.NewNetwork(t, 40, func(parameters *roster.Parameters, _ []roster.Member) {
+		parameters.Fanout, parameters.MergeLayer, parameters.MinCopyCount, parameters.MaxCopyCount = shape.Fanout{8, 1, 1, 1}, 4, 2, 6
+		parameters.TreesPerRound, parameters.RoundMs, parameters.MaxBroadcastRate = 250, 1000, maxRate
+	}).Roster
+	for _, meter := range n.meters {
+		meter.SetRoster(members, treeDuration)
+	}
 	n.getBusyShare = func(rate float64) float64 { return getBusyShare(rate / carriedRate) }
 	return n
 }
@@ -72,19 +79,18 @@ func TestUnlistedTipsCauseRefusalsOnlyOnBusyHosts(t *testing.T) {
 }
 
 func TestFailingTreesCauseRefusalsOnlyOnBusyHosts(t *testing.T) {
-	members := rostertest.NewNetwork(t, 40, func(parameters *roster.Parameters, _ []roster.Member) {
-		parameters.Fanout, parameters.MergeLayer, parameters.MinCopyCount, parameters.MaxCopyCount = shape.Fanout{8, 1, 1, 1}, 4, 2, 6
-		parameters.TreesPerRound, parameters.MaxBroadcastRate = 250, maxRate
-	}).Roster
 	for _, test := range []struct{ busyShare, treeSuccess, least, most float64 }{{0.15, 0.3, 199.9, 200.1}, {0.3, 0.99, 199.9, 200.1}, {0.3, 0.75, 0, 115}} {
 		n := newHostNetwork(t, 3, func(float64) float64 { return test.busyShare }, 1)
-		for _, meter := range n.meters {
-			meter.SetRoster(members, treeDuration)
-		}
 		n.offer(200, 20)
 		n.treeSuccess = test.treeSuccess
 		assertWithin(t, n.offer(200, 30)[2:], test.least, test.most)
 	}
+}
+
+func TestSaturatedHostsRefuseNothingUnderAPlainTree(t *testing.T) {
+	n := newNetwork(t, 1000, 3)
+	n.getBusyShare = func(float64) float64 { return 1 }
+	assertWithin(t, n.offer(200, 30), 199.9, 200.1)
 }
 
 func TestLyingRelaysNeitherCauseNorPreventRefusals(t *testing.T) {

@@ -122,6 +122,9 @@ func (monitor *Monitor) findSharedBusyShare(now clock.Local) float64 {
 // markOverloadedRelays selects the relays that would fall behind at the pace of the others. A liar only leaves itself out.
 func (monitor *Monitor) markOverloadedRelays(now clock.Local, sharedBusyShare float64) {
 	threshold := max(sharedBusyShare+overloadMargin, hostload.SaturatedBusyShare)
+	if !monitor.Roster.Parameters.HasDecoys() { // The long slots of a plain tree tolerate a saturated host.
+		threshold = 1
+	}
 	for index := range monitor.liveness {
 		record := &monitor.standings[index]
 		if busyShare := monitor.liveness[index].delays.BusyShare; busyShare.GetFraction() > threshold && !monitor.isOffline(now, roster.Index(index)) {

@@ -8,6 +8,7 @@ import (
 	"treecast/internal/core/availability"
 	"treecast/internal/core/schedule"
 	"treecast/internal/format/roster"
+	"treecast/internal/format/shape"
 	"treecast/internal/format/wire"
 )
 
@@ -102,7 +103,7 @@ func (f *fixture) runBusy(secondCount int, busyCount roster.Index, busyShare, us
 }
 
 func TestOverloadedRelaysAreLeftOutInTheRoomThatDroppersLeave(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithRelays(t, memberCount, useDecoys)
 	if f.runBusy(3, memberCount, 0.9, 0.9); f.countLeftOut(0, 99) != 0 {
 		t.Errorf("%d relays are left out while all are equally busy; expected 0", f.countLeftOut(0, 99))
 	}
@@ -137,7 +138,7 @@ func TestRestartedMonitorKeepsTheExtensionUntilRelaysReport(t *testing.T) {
 }
 
 func TestLateRelaysDisplaceNoDropper(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithRelays(t, memberCount, useDecoys)
 	f.isLost = dropAtColluders
 	f.run(60)
 	f.isLost = func(from, _ roster.Index) bool { return isColluder(from) || from <= 25 && f.random.IntN(4) != 0 }
@@ -153,6 +154,10 @@ func TestLateRelaysDisplaceNoDropper(t *testing.T) {
 	if f.run(1); f.countLeftOut(72, 79) < 4 || f.countLeftOut(80, 99) != 20 {
 		t.Errorf("%d of the busiest relays and %d droppers are left out; expected 4 and 20", f.countLeftOut(72, 79), f.countLeftOut(80, 99))
 	}
+}
+
+func useDecoys(parameters *roster.Parameters) {
+	parameters.Fanout, parameters.MergeLayer, parameters.MinCopyCount, parameters.MaxCopyCount = shape.Fanout{4, 1, 1, 1, 1, 1}, 6, 1, 2
 }
 
 func useStrides(parameters *roster.Parameters) { parameters.QuietSkipCount = 9 }

@@ -7,7 +7,7 @@ import (
 // The hosts carry about 80 tips a second. Public channels need no trees, so only the hosts' share can refuse them.
 const busyHosts = `
 	processor.slowdown = 30
-	parameters.max_broadcast_rate = 300
+	parameters = {max_broadcast_rate = 300, fanout = [3, 1, 1, 1], merge_layer = 4, min_copy_count = 1, max_copy_count = 2}
 	phase = [
 		{duration_s = 25, rate = 180, channel_share = 1, channel_length = 1, public = true},
 		{duration_s = 20, rate = 180, channel_share = 1, channel_length = 1, public = true},
