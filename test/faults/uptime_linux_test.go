@@ -21,8 +21,13 @@ func TestDeskThatIsNewOrUsuallyOffNeedsConsent(t *testing.T) {
 		network.PublishRoster(func(parameters *roster.Parameters, _ []roster.Member) { parameters.NotAnonymous = 0 })
 		// Too few members relay here, so each submission is refused. Only the causes differ.
 		checkCause := func(step, expected string) {
-			warning, _ := desk.GetStatus().FindWarning(client.WarningUptimeTooLow)
-			_, err := desk.Client.Submit(network.Context(), client.Submission{Payload: []byte("a tip")}, 0)
+			var warning client.Warning
+			var err error
+			network.WaitUntil(setupTimeout, "the desk is not busy", func() bool { // Other tests can overload the relays' host.
+				warning, _ = desk.GetStatus().FindWarning(client.WarningUptimeTooLow)
+				_, err = desk.Client.Submit(network.Context(), client.Submission{Payload: []byte("a tip")}, 0)
+				return client.GetErrorCode(err) != client.CodeBusy
+			})
 			network.Check(client.GetErrorCode(err) == client.CodeConsentRequired && strings.Contains(err.Error(), warning.Message) &&
 				strings.Contains(warning.Message, expected) && (expected == "") == (warning.Message == ""),
 				"%s, the warning is %q and the submission gave %v; expected the cause %q", step, warning.Message, err, expected)

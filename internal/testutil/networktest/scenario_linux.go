@@ -22,7 +22,7 @@ const isolationVariable = "NETWORKTEST_DIRECTORY"
 
 var (
 	runsLong     = flag.Bool("long", false, "also run the scenarios that take minutes or need idle cores")
-	maxNodeCount = flag.Int("nodes", 20*runtime.GOMAXPROCS(0), "the most node processes that concurrent scenarios may have together")
+	maxNodeCount = flag.Int("nodes", 12*runtime.GOMAXPROCS(0), "the most node processes that concurrent scenarios may have together")
 )
 
 // RunsLong reports whether the flag -long is set.
