@@ -21,6 +21,10 @@ Reading found more that had not failed yet: two tests took unreserved random por
 Most of these came from running `test` with 16 to 18 tests at once on 4 cores. Random delays of up to 2 s between the browser's steps and 0.6 s in its requests found no further race in two runs.
 `test/faults` passed in one run on 4 cores, and the quick tests of the host's packages in 40.
 
+One run of `.ci/run` on 32 cores that other work saturated too failed four fault scenarios. In two, nodes warned of busy hosts, which they now answer with refusals.
+`TestDeskThatIsNewOrUsuallyOffNeedsConsent` now awaits another answer, and the scenarios run with 12 nodes per core instead of 20. `FourRelaysServe76Desks` and `OrphansFillEveryBuffer` are not traced.
+`ConnectionClosedAmong1000Members` never reads its answers, so one such refusal fails it. That is the probable cause, and it remains possible on a saturated host.
+
 ## Tests that pass only for some keys
 
 These give the same result in every run of a commit, but a change of the code can act like another seed. The quick tests of the core and the formats ran with 23 values of `TREECAST_TEST_SEED`. Literal seeds in tests and scenarios do not follow it.
