@@ -163,6 +163,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Faults on real machines](real-machine-faults.md)
 - [An independent test of the changes since d30afc45](review-of-wire-version-4.md)
 - [An independent test of stripes, backfill and paired devices](test-of-stripes-and-devices.md)
+- [An independent test of the cuts in packets and processor time](test-of-the-packet-cuts.md)
 - [Review of the limits of anonymity](review-of-the-anonymity-limits.md)
 - [Review of loosened checks](review-of-loosened-checks.md)
 - [Recovering tips that strict mode refused](review-of-refusals.md)
