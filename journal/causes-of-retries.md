@@ -46,7 +46,7 @@ Among n online honest desks, let L be late in a round, and let s desks' worth of
 | Skip only while a monitor sees late desks | Colluders can make one desk late by sending it traffic, and a corrupt monitor would report none |
 | **s = 24 at every size** | Chosen. It bounds one guess per round to 4% whatever the cause, and replaces the model of aimed drops and the separate share for split trees |
 
-In `late-rounds.toml`, 260 peers have 1.3 late desks per round. With seed 551000, **5.4% of 392 retried tips were named (8.1), and afterwards 1.8% of 1,049 (2.8).**
+In `late-rounds.toml`, 260 peers have 1.3 late desks per round. With seed 551000, **5.4% of 392 retried tips were named (8.1), and afterwards 1.8% of 1,049 (2.8).** Two new seeds gave 2.9% of 2,230 (3.6).
 As before, that lowers no sender's risk of being guessed. It lowers the colluders' certainty.
 
 `poor-links` then named 2.4% (3.5) of 1,016 retried tips on eight new seeds.
