@@ -106,3 +106,6 @@ Each row is one run on 32 hosts with 8 cores, and no row lost, repeated or chang
 | 62ec7517 | 25 | 14.9, 26, 49 | Not counted | 4%; 151 | 2.4 at 140 tips/s, 130 | 16% |
 
 The first controller extended the slots by only 20 to 70 ms and left out 7% of the relays, where 80 ms and no exclusion did better. At 25 per core it oscillated with a period of 20 s, and 139 desks took the overload for their own outage and deferred their tips.
+
+**Question, written before the next runs.** With the controller's second version, the default parameters retried 3.4% on other, slower hosts. On the same hosts, is it the fixed slot or the fewer stripes that avoids retries?
+And does the best setting hold among 32,000 nodes, where the monitor, the roster and gossip are larger?
