@@ -5,7 +5,7 @@ every node has its share of a core and packets cross a network? How many nodes f
 A small network first checks the method. The largest run of this series only has to show the bottleneck.
 
 **Answer.** 8,000 nodes at 8 per core deliver in 3.5 s at the median and 7.7 s at p99. They mostly wait for the timetable, and the p99 is the 1.6% of the tips that need a retry.
-At 16 per core, which 32,000 nodes need, the hosts are overloaded. A node and its packets in the tunnel would have to cost about half of today's.
+At 16 per core, the first builds overloaded the hosts. [After the cuts](#after-the-cuts-of-packets-and-wake-ups), 4,096 nodes fit at that density, but [32,000 collapsed](#32000-nodes).
 
 ## Method
 
@@ -104,8 +104,58 @@ Each row is one run on 32 hosts with 8 cores, and no row lost, repeated or chang
 | 62ec7517 | 16 | 3.8, 4.9, 9.2 | 4.6% | 0; 1 | 3.2, 123 | 28% |
 | The same with `slot_ms = 180` and 16 stripes | 16 | 3.9, 4.4, 9.0 | 1.2% | 0; 0 | 2.9, 109 | 33% |
 | 62ec7517 | 25 | 14.9, 26, 49 | Not counted | 4%; 151 | 2.4 at 140 tips/s, 130 | 16% |
+| cf28e9cd, on a second set of hosts | 16 | 4.4, 5.1, 11.7 | 3.4% | 0; 0 | 3.0, 123 | 30% |
+| cf28e9cd | 25 | 18.2, 27, 51 | Not counted | 33%; 89 | 2.2 at 119 tips/s, 115 | 15% |
+| 2f142a90, on a third set, with a drain of 15 s | 16 | 4.1, 5.0, 10.0 | 2.4% | 0; 0 | 2.8, 120 | 35% |
+| The same with 16 stripes | 16 | 4.1, 4.7, 9.7 | 1.9% | 0; 0 | 2.9, 107 | 31% |
+| The same with `slot_ms = 180` too | 16 | 5.7, 8.1, 12.7 | 2.5% | 0; 27 | 2.8, 110 | 34% |
 
 The first controller extended the slots by only 20 to 70 ms and left out 7% of the relays, where 80 ms and no exclusion did better. At 25 per core it oscillated with a period of 20 s, and 139 desks took the overload for their own outage and deferred their tips.
 
 **Question, written before the next runs.** With the controller's second version, the default parameters retried 3.4% on other, slower hosts. On the same hosts, is it the fixed slot or the fewer stripes that avoids retries?
 And does the best setting hold among 32,000 nodes, where the monitor, the roster and gossip are larger?
+
+**Answer: neither.** I had taken the second row for the effect of its parameters, but the same ones were the worst on the third set of hosts. The hypervisor took 31% of one host in that run, which had the last desk of nearly every tip and broke P1 for two deliveries.
+**The slowest hosts decide,** and they change between runs, so single runs cannot rank these settings. The bitmap has room for 7% of slow relays beside the droppers and the offline ones, and it was full in all runs but the second.
+
+At 25 per core, the second controller refused from 5 to 10 s on and did not oscillate. One slow host with 3% of the nodes still fell 12 to 30 s behind. It broke P1 for a desk that had returned, and its desks deferred 89 tips after stalled writes.
+
+## 32,000 nodes
+
+One run at cc243d3c had 250 hosts with 8 cores, 16 stripes, 60 s of load and a drain of 35 s. Sixteen hosts lost their 2,048 nodes after 46 s. **It collapsed before that, and failed the checks of P1 and P5.**
+No tip was lost, repeated or changed in 141 million deliveries. 39% of the tips were refused, and 1,003 were still pending at the end. 13,272 deliveries to desks that had returned were late, and 9 such desks had not caught up.
+
+| Seconds since the submission, of the stored tips whose senders kept running | Limit | Typical tip | 90% of the tips |
+|---|---|---|---|
+| Stored, with the receipt | 0.003 | 0.02 | 0.47 |
+| Through the tree, at its first desk | 0.025 | 18.5 | 75 |
+| At half of the desks | 0.04 | 19.6 | 77 |
+| At 90% of the desks | 0.04 | 20.5 | 78 |
+| **At 99% of the desks** | **0.045** | **24.9** | Unfinished |
+| At the last desk | 0.045 | Unfinished | Unfinished |
+| Accepted | 0.06 | 25.4 | Unfinished |
+
+| The 5 s until | 5 s | 10 s | 15 s | 20 s | 25 s | 30 s | 35 s | 40 s |
+|---|---|---|---|---|---|---|---|---|
+| Tips that a node delivered per second | 84 | 121 | 131 | 57 | 7 | 9 | 38 | 133 |
+| Its cells per second: accepted; late | 40; 2.6 | 40; 3.0 | 29; 4.1 | 7; 9.1 | 9; 4.8 | 10; 1.1 | 13; 0.4 | 22; 0.6 |
+| Its requests that timed out, per second | 1.2 | 1.0 | 3.1 | 7.5 | 0.3 | 0.1 | 0.1 | 0.5 |
+| Its new probes per second | 6 | 7 | 33 | 91 | 38 | 20 | 9 | 7 |
+| Its datagrams per second | 50 | 55 | 103 | 331 | 220 | 98 | 46 | 41 |
+| Desks without a majority, of 22,000 | 4 | 68 | 149 | 10,121 | 12,073 | 2,467 | 197 | 102 |
+| Cores, %: user space | 22 | 30 | 34 | 42 | 34 | 25 | 24 | 26 |
+| Kernel | 25 | 35 | 33 | 39 | 35 | 32 | 33 | 35 |
+| Awaiting a disk | 3 | 4 | 3 | 2 | 2 | 3 | 6 | 6 |
+| Taken by the hypervisor | 10 | 10 | 9 | 8 | 8 | 9 | 9 | 9 |
+| Idle | 40 | 22 | 20 | 9 | 21 | 32 | 28 | 24 |
+
+**The last desks** were on the slowest hosts. The hypervisor took 58% of the host that was last for 37% of the tips, and over 24% of every tenth host.
+
+**What stands in the way**
+
+1. **Packets were late from the first seconds, while the hosts had idle time.** 6% of the cells were late at once, against 0.1 to 1.2% among 4,096 nodes, and requests timed out over 50 times as often.
+   The tunnels took 27% of the cores instead of 21%, for half of the bytes. Queues in them or in the network between the hosts are the probable cause, but I did not measure those. The load needs 1 Gbit/s each way at every host.
+2. **The busy share does not see such queues,** so nodes admitted about nine tenths of the tips for 20 s, while the network delivered two thirds of those.
+3. **[Proofs of a majority](bugs/proofs-deepen-congestion.md) then multiplied the datagrams by six,** which turned the backlog into an outage.
+
+**Wrong guess.** I expected 32,000 nodes to behave like 4,096 at the same density, since a node has fewer cells among more desks.

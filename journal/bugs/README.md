@@ -475,6 +475,7 @@ Many entries concern [the voting design](../why-voting-failed.md), whose code is
 - [Open: The only directory of the previous epoch can forge two gaps, unless it has handed over](previous-directory-forges-loss.md)
 - [The simulator took a path probe for a copy](probe-counts-as-a-copy.md)
 - [A listener at another address could forward the node's proof](proof-names-no-address.md)
+- [Proofs of a majority deepen a congestion](proofs-deepen-congestion.md)
 - [Queries missed phrases with two word symbols, and words with a control character](query-misses-mixed-readings.md)
 - [Queries missed other dashes, fillers, half-width kana and words before a symbol](query-misses-variants.md)
 - [A desk with a download budget retried a tip that all its neighbors had offered](queued-offers-are-not-counted.md)

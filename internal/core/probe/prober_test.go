@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"treecast/internal/format/clock"
 	"treecast/internal/format/roster"
 	"treecast/internal/format/wire"
+	"treecast/internal/testutil/knownbug"
 	"treecast/internal/testutil/rostertest"
 )
 
@@ -105,6 +107,27 @@ func TestProofExpiresInAnEvenSplitAndTheProbeRateFallsWithTheMajority(t *testing
 	if probeCount := f.run(10*batchInterval, replyFromHalf); probeCount > 2*10*surveySize {
 		t.Errorf("%d probes in 10 batches without a majority; expected only the surveys and their repetitions", probeCount)
 	}
+}
+
+// A late checkpoint makes all nodes request a proof at once, so their probes must not multiply while replies are missing.
+func TestRequestedProofAddsFewProbesToACongestedNetwork(t *testing.T) {
+	countProbes := func(isProofRequested bool) int {
+		f := newFixture(t)
+		f.Self = 1
+		if f.run(30*time.Second, f.reply); isProofRequested {
+			f.RequestProof(f.now)
+		}
+		return f.run(maxProofAge, func(to roster.Index, nonce uint64) {
+			if to < 50 {
+				f.reply(to, nonce)
+			}
+		})
+	}
+	var violation error
+	if with, without := countProbes(true), countProbes(false); with > 3*without {
+		violation = fmt.Errorf("%d probes with a request for a proof, and %d without; expected at most three times as many", with, without)
+	}
+	knownbug.ExpectFailure(t, "proofs-deepen-congestion", violation)
 }
 
 func TestProofForAnEarlierRosterConfirmsNothingAfterTheChange(t *testing.T) {
