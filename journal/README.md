@@ -113,6 +113,7 @@ The [bugs](bugs/README.md) have an index of their own.
 - [Where the time goes](where-the-time-goes.md)
 - [Where the time goes with one-round trees](time-of-one-round-trees.md)
 - [Where the time goes with stripes](time-with-stripes.md)
+- [Where the time goes with shorter slots](time-with-shorter-slots.md)
 - [Slots of 100 ms](shorter-slots.md)
 - [The hard cases, and why most miss their targets](hard-cases.md)
 - [A rate for each edge, against floods of cells](edge-rates.md)
